@@ -1399,7 +1399,7 @@ components:
         at: {$ref: "#/components/schemas/Place"}
         time: {$ref: "#/components/schemas/Time"}
         reason: {$ref: "#/components/schemas/Reason"}
-        cause: {type: string, enum: [cancel, cancel_all, dead_mans_switch, replaced, expired, self_trade, would_take, delisted]}
+        cause: {type: string, enum: [cancel, cancel_all, dead_mans_switch, replaced, expired, self_trade, would_take, delisted, contended]}
         fate: {$ref: "#/components/schemas/Fate"}
     StreamRequest:
       type: object

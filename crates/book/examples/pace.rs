@@ -48,6 +48,7 @@ impl Trader {
             tif: TimeInForce::Gtc,
             expires_at: rng.random_bool(0.1).then_some(MASS_EXPIRY),
             named: None,
+            date: 0,
         }
     }
 

@@ -6,8 +6,8 @@ use crate::orders::Slot;
 use crate::taking::{Halt, Plan, Running};
 use crate::ties::Tied;
 use crate::waiting::{Need, Subject, Waiter};
-use crate::{Book, Event, VISIT, Wait};
-use harbourline_types::book::{Entry, LEAST_LIFE_TO_HOLD_MS, Placing, Ticket};
+use crate::{Book, Event, PATIENCE_MS, VISIT, Wait};
+use harbourline_types::book::{Entry, LEAST_LIFE_TO_HOLD_MS, Placing, Ticket, is_far_from};
 use harbourline_types::{Account, ActionId, Lots, Millis, Side};
 use serde::{Deserialize, Serialize};
 
@@ -18,14 +18,24 @@ pub struct Arrival {
     pub wait: Wait,
     /// The last arrival before its fence passed, or 0 until then.
     pub fenced_through: u64,
-    /// When an edit ceases to wait for the sweeps that have picked its order, once it has found any.
-    pub tied_until: Option<Millis>,
+    /// When it ceases to wait for what later entries could prolong, once it has found any such thing.
+    pub gives_up_at: Option<Millis>,
 }
 
 impl Arrival {
     pub fn new(ticket: Ticket, entry: Entry, wait: Wait) -> Arrival {
-        Arrival { ticket, entry, wait, fenced_through: 0, tied_until: None }
+        Arrival { ticket, entry, wait, fenced_through: 0, gives_up_at: None }
     }
+}
+
+/// What an order would do if it took effect now, and what it would miss.
+#[derive(Default)]
+struct Outlook {
+    plan: Plan,
+    /// The sweeps' picks that it would rather have.
+    tied: Vec<Tied>,
+    /// A held offer that it cannot pass: the one that it names, or one that is far better than its price.
+    held: Option<Slot>,
 }
 
 /// The one order that an end names.
@@ -66,33 +76,45 @@ impl Book {
 
     fn decide(&mut self, number: u64, mut arrival: Arrival, has_waited: bool) {
         if let Entry::Sweep(sweep) = &arrival.entry {
-            return self.try_sweep(number, (arrival.ticket, sweep), has_waited);
+            return self.try_sweep(number, (&arrival, sweep), has_waited);
         }
         let need = self.need_of(&arrival, number);
         let may_wait = need.is_some()
             || self.ties_of_edited(&arrival).is_some()
             || self.may_be_held_up(&arrival, number);
-        let (plan, tied) =
-            may_wait.then(|| self.plan_of(&arrival, number)).flatten().unwrap_or_default();
+        let outlook =
+            may_wait.then(|| self.outlook(&arrival, number)).flatten().unwrap_or_default();
+        let Outlook { plan, tied, .. } = &outlook;
         let mut needs =
-            Vec::from_iter(need.or_else(|| self.held_up_by(&arrival.entry, &plan, number)));
+            Vec::from_iter(need.or_else(|| self.held_up_by(&arrival, &outlook, number)));
         let edit_until = need.is_none().then(|| self.wait_of_edit(&mut arrival)).flatten();
         if let Some(until) = tied.iter().map(|tied| tied.until).chain(edit_until).min() {
             needs.extend([Need::Sweeps, Need::Time(until)]);
         }
+        if needs.is_empty() {
+            needs.extend(self.wait_for_later_holder(&mut arrival, &outlook).into_iter().flatten());
+        }
+        // A plain order that held would take as of one moment and rest as of another. That is worth it only
+        // against a sweep, since anyone can send one that fails. Otherwise it only keeps ends waiting.
+        let holds = arrival.entry.is_end() || !tied.is_empty();
         if needs.is_empty() && plan.halt != Some(Halt::DeadOffers) {
             return self.apply(&arrival, number);
-        } else if let Some(order) = arrival.entry.placing() {
-            let first = Event::Waits(order.limit.side, order.party.order);
-            self.emit(if has_waited { Event::Holds(arrival.ticket) } else { first });
+        } else if let Some(new) = arrival.entry.placing() {
+            let (ticket, order) = (arrival.ticket, new.party.order);
+            self.emit(Event::Waits { ticket, order, is_new: !has_waited, holds });
         }
         // One that has met too many dead offers is due again at once.
         needs.retain(|_| plan.halt != Some(Halt::DeadOffers));
-        self.note_hindrances(&tied);
+        self.note_hindrances(tied);
         let mut waiter =
             Waiter { subjects: self.subjects_of(&arrival), arrival, holding: Vec::new(), needs };
         if !self.may_never_run(&waiter.arrival, number) {
-            self.hold(number, &mut waiter, &plan);
+            self.state.looks += plan.takes.len() * VISIT;
+            waiter.subjects.extend(plan.takes.iter().flat_map(|(slot, _)| self.uses(*slot)));
+            holds.then(|| self.hold(number, &mut waiter, plan));
+            let Arrival { ticket, wait, .. } = waiter.arrival;
+            let goes_further = plan.halt == Some(Halt::Portion) && wait.until > self.state.now;
+            waiter.subjects.extend(goes_further.then_some(Subject::Any(ticket.side.opposite())));
         }
         waiter.subjects.extend(tied.iter().flat_map(|tied| self.uses(tied.slot)));
         self.state.waiting.insert(number, waiter);
@@ -110,8 +132,8 @@ impl Book {
             Entry::Replace(replacing) => self.replace(ticket, replacing, number),
             Entry::Stop(stop) => self.stop(ticket, (stop.owner, stop.scope), number),
             Entry::Revoked { owner, key, .. } => self.revoke(ticket, (*owner, *key), number),
-            Entry::Displace { offer, .. } => self.end_passed(ticket, offer),
-            Entry::Restore { offer, .. } => self.restore_passed(ticket, offer),
+            Entry::Displace { side, offer, .. } => self.end_passed(ticket, *side, offer),
+            Entry::Restore { side, offer, .. } => self.restore_passed(ticket, *side, offer),
             Entry::Sweep(_) => unreachable!("a sweep is tried instead"),
         }
     }
@@ -146,7 +168,7 @@ impl Book {
         };
         let untied = old.picked - picks().map(|tied| tied.lots).sum::<Lots>();
         let matters = match entry {
-            Entry::Reduce { lots, .. } => untied < *lots && *lots <= old.picked,
+            Entry::Reduce { lots, .. } => untied < *lots && *lots <= old.picked && *lots < old.size,
             _ => matches!(entry, Entry::Replace(_)),
         };
         picks().map(|tied| tied.until.min(old.expires_at)).max().filter(|_| matters)
@@ -156,45 +178,59 @@ impl Book {
     /// any stranger's failing sweep could shrink it. Later sweeps do not prolong that wait.
     fn wait_of_edit(&self, arrival: &mut Arrival) -> Option<Millis> {
         let until = match &arrival.entry {
-            Entry::Stop(stop) if arrival.ticket.side == Side::Sell => {
-                self.wait_of_stop(stop.owner)?
-            }
+            Entry::Stop(stop) => self.wait_of_stop((arrival.ticket.side, stop.owner))?,
             _ => self.ties_of_edited(arrival)?,
         };
-        Some(*arrival.tied_until.get_or_insert(until)).filter(|until| self.state.now < *until)
+        Some(*arrival.gives_up_at.get_or_insert(until)).filter(|until| self.state.now < *until)
     }
 
-    /// A quick test of whether an order could have to wait for its owner's offers, or for sweeps.
+    /// A quick test of whether an order could have to wait for its owner's offers, for held ones, or for
+    /// sweeps. No crowd of waiters lets a self-trade skip the market's delay.
     fn may_be_held_up(&self, arrival: &Arrival, number: u64) -> bool {
-        let has_room = self.state.waiting.has_room() || arrival.entry.is_end();
-        arrival.entry.placing().filter(|_| has_room).is_some_and(|order| {
-            let own = Subject::Owner(order.limit.side.opposite(), order.party.owner);
-            self.state.waiting.last_before(own, number).is_some() || !self.state.ties.is_empty()
-        })
+        let Some(new) = arrival.entry.placing() else { return false };
+        let (side, owner) = (new.limit.side.opposite(), new.party.owner);
+        let is_beyond = |held: Slot| {
+            new.named.is_some() || is_far_from(self.orders[held].price, new.limit.price)
+        };
+        arrival.wait.until > self.state.now && self.orders.next_owned((side, owner), 0).is_some()
+            || self.has_room_for(arrival)
+                && (self.state.waiting.last_before(Subject::Owner(side, owner), number).is_some()
+                    || !self.state.ties.is_empty()
+                    || self.orders.best_held(side).is_some_and(is_beyond))
     }
 
-    /// An order waits for the earlier entries that concern its owner's offers in its way. Otherwise a
-    /// maker that moves both quotes past its spread would meet its own old one, and a self-trade would
-    /// be a way to cancel ahead of an order that holds the offer.
+    fn has_room_for(&self, arrival: &Arrival) -> bool {
+        self.state.waiting.has_room() || arrival.entry.is_end()
+    }
+
+    /// A self-trade takes an offer back, so it waits for the market's delay as a cancel does, and for the
+    /// earlier orders that hold that offer. A post-only order waits as long, since its way may then be clear.
     ///
-    /// A plain order that would pick waits only for holders. It would take as of one moment and rest as
-    /// of another, which only a replacement may.
-    fn held_up_by(&self, entry: &Entry, plan: &Plan, number: u64) -> Option<Need> {
-        if !entry.is_end() && !plan.takes.is_empty() {
-            let holds = plan.own.iter().flat_map(|slot| self.state.waiting.holds_on(*slot));
-            return holds
-                .map(|(holder, _)| holder)
-                .filter(|holder| *holder < number)
-                .max()
-                .map(Need::Waiter);
+    /// An edit, or an order that would pick nothing, also waits for earlier ends of its owner's offers in
+    /// its way. Otherwise a maker that moves both quotes past its spread would meet its own old one.
+    fn held_up_by(&self, arrival: &Arrival, outlook: &Outlook, number: u64) -> Option<Need> {
+        let (Outlook { plan, held, .. }, waiting) = (outlook, &self.state.waiting);
+        if !plan.own.is_empty() && arrival.wait.until > self.state.now {
+            return Some(Need::Time(arrival.wait.until));
         }
-        let own = plan.own.iter().map(|slot| &self.orders[*slot]);
+        let holds = plan.own.iter().chain(held).flat_map(|slot| waiting.holds_on(*slot));
+        let holders = holds.map(|(holder, _)| holder).filter(|holder| *holder < number);
+        let awaits_ends = arrival.entry.is_end() || plan.takes.is_empty();
+        let own = plan.own.iter().filter(|_| awaits_ends).map(|slot| &self.orders[*slot]);
         let subjects =
             own.flat_map(|offer| [Subject::Uses, Subject::Ends].map(|of| of(offer.side, offer.id)));
-        subjects
-            .filter_map(|subject| self.state.waiting.last_before(subject, number))
-            .max()
-            .map(Need::Waiter)
+        let earlier = subjects.filter_map(|subject| waiting.last_before(subject, number));
+        holders.chain(earlier).max().filter(|_| self.has_room_for(arrival)).map(Need::Waiter)
+    }
+
+    /// A plain order holds nothing, so an edit may come to hold its offer while it waits. That edit may in
+    /// turn wait for it, so this wait has an end.
+    fn wait_for_later_holder(&self, arrival: &mut Arrival, outlook: &Outlook) -> Option<[Need; 2]> {
+        let held =
+            outlook.held.filter(|_| !arrival.entry.is_end() && self.has_room_for(arrival))?;
+        let (holder, _) = self.state.waiting.holds_on(held).next()?;
+        let until = *arrival.gives_up_at.get_or_insert(self.state.now.saturating_add(PATIENCE_MS));
+        (self.state.now < until).then_some([Need::Waiter(holder), Need::Time(until)])
     }
 
     /// The first thing that an end or a revocation still has to wait for.
@@ -245,15 +281,15 @@ impl Book {
             entry => Subject::Uses(side, target(entry)?),
         };
         let is_entry = |need: &Need| matches!(*need, Need::Waiter(other) if other == number || waiting.get(other).is_some());
-        waiting.after(subject, number).take_while(|later| *later <= end.fenced_through).find(
-            |later| {
-                waiting.get(*later).is_some_and(|Waiter { arrival, needs, .. }| {
-                    let takes =
-                        arrival.ticket.side != side || matches!(arrival.entry, Entry::Sweep(_));
-                    takes && !needs.iter().any(is_entry)
-                })
-            },
-        )
+        let after = |subject| {
+            waiting.after(subject, number).take_while(|later| *later <= end.fenced_through)
+        };
+        after(subject).chain(after(Subject::Any(side))).find(|later| {
+            waiting.get(*later).is_some_and(|Waiter { arrival, needs, .. }| {
+                let takes = arrival.ticket.side != side || matches!(arrival.entry, Entry::Sweep(_));
+                takes && !needs.iter().any(is_entry)
+            })
+        })
     }
 
     /// Of an order that is in the book, or waits to be placed.
@@ -292,13 +328,10 @@ impl Book {
             .collect()
     }
 
-    /// What an entry would do if it took effect now, and the sweeps' picks that it would rather have. A replacement whose old order is waiting to be
-    /// placed counts with its whole size, and one whose old order will have gone does nothing.
-    fn plan_of(
-        &mut self,
-        Arrival { ticket, entry, .. }: &Arrival,
-        number: u64,
-    ) -> Option<(Plan, Vec<Tied>)> {
+    /// A replacement whose old order is waiting to be placed counts with its whole size, and one whose old
+    /// order will have gone does nothing.
+    fn outlook(&mut self, arrival: &Arrival, number: u64) -> Option<Outlook> {
+        let Arrival { ticket, entry, .. } = arrival;
         let new = entry.placing()?;
         let follows = |subject| self.state.waiting.last_before(subject, number).is_some();
         let order = match entry {
@@ -314,12 +347,36 @@ impl Book {
             _ => Some(Order::new(new, number, new.counted)),
         };
         let order = order.filter(|order| !self.is_dead(order))?;
-        let plan = self.plan(&order, new.named.as_slice(), None);
+        let named = new.named.as_slice();
+        let mut plan = self.plan(&order, named, None);
         if !self.can_take(&order) || plan.halt == Some(Halt::DeadOffers) {
-            return Some((Plan { takes: Vec::new(), ..plan }, Vec::new()));
+            (plan.takes, plan.left) = (Vec::new(), order.unpicked());
+            return Some(Outlook {
+                held: self.held_before(&order, named, &plan),
+                plan,
+                ..Outlook::default()
+            });
         }
-        let tied = self.awaited_ties(&order, new.named.as_slice(), &plan, number);
-        Some((plan, tied))
+        let mut tied = self.awaited_ties(&order, named, &plan, number);
+        tied.retain(|_| self.has_room_for(arrival));
+        let held = self.held_before(&order, named, &plan);
+        Some(Outlook { plan, tied, held })
+    }
+
+    /// A held offer without which an order would get nothing as a take, or would trade or rest far away.
+    fn held_before(&mut self, order: &Order, named: &[ActionId], plan: &Plan) -> Option<Slot> {
+        let side = order.side.opposite();
+        if self.state.down.is_some() {
+            return None;
+        } else if let [offer] = named {
+            return self.orders.find(side, offer).filter(|_| plan.takes.is_empty());
+        }
+        let held = self.best_held(side)?;
+        let worst = match order.rests() && plan.left > 0 {
+            true => order.price,
+            false => self.orders[plan.takes.last()?.0].price,
+        };
+        order.passes_far(self.orders[held].price, worst).then_some(held)
     }
 
     /// The subjects of a waiter that holds or wants an offer.
@@ -329,11 +386,9 @@ impl Book {
     }
 
     fn hold(&mut self, number: u64, waiter: &mut Waiter, plan: &Plan) {
-        self.state.looks += plan.takes.len() * VISIT;
         for &(slot, lots) in &plan.takes {
             self.orders.change(slot, |offer| offer.held += lots);
             self.state.waiting.holds.insert((slot, number), lots);
-            waiter.subjects.extend(self.uses(slot));
             waiter.holding.push(slot);
         }
     }

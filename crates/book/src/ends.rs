@@ -16,8 +16,8 @@ impl Book {
     }
 
     pub(crate) fn reduce(&mut self, ticket: Ticket, id: &ActionId, lots: Lots) {
-        let Some(slot) =
-            self.find_live(ticket.side, id).filter(|slot| self.orders[*slot].picked < lots)
+        let stays = |order: &Order| order.picked < lots || order.size <= lots;
+        let Some(slot) = self.find_live(ticket.side, id).filter(|slot| stays(&self.orders[*slot]))
         else {
             return self.end(ticket, id);
         };
@@ -33,8 +33,11 @@ impl Book {
         let slot = self.find_live(ticket.side, &replacing.old);
         let slot = slot.filter(|slot| self.orders[*slot].owner == party.owner);
         let old = slot.map(|slot| self.orders[slot]).ok_or(Reason::NothingToReplace);
+        let is_unsure =
+            replacing.counts_picks && old.is_ok_and(|old| self.has_doubtful_picks(&old));
         slot.into_iter().for_each(|slot| self.close(slot, Ending::Entry(ticket.number)));
         let new = old.and_then(|old| successor(&old, replacing, entered));
+        let new = new.and_then(|order| if is_unsure { Err(Reason::InDoubt) } else { Ok(order) });
         match new.and_then(|order| self.check_admissible(&order).map(|()| order)) {
             Ok(order) => {
                 self.rule(&order, sized(&order));
@@ -46,6 +49,13 @@ impl Book {
                 self.emit(Event::Done(ticket));
             }
         }
+    }
+
+    /// Whether some of an order's picks may well come back. Its group then places its replacement, once
+    /// it knows.
+    fn has_doubtful_picks(&self, order: &Order) -> bool {
+        order.open > 0 && self.state.down.is_some()
+            || self.state.ties.on(order).any(|(sweep, _)| sweep.has_picked())
     }
 
     /// An order that is dead ends first, for its own cause.
@@ -62,8 +72,7 @@ impl Book {
     pub(crate) fn forget(&mut self, slot: Slot) -> Order {
         self.trim_holds(slot, 0);
         let order = &self.orders[slot];
-        let was_aside = order.is_aside && self.state.aside.remove(&(order.owner, slot));
-        if self.state.ties.forget_offer(order) || was_aside {
+        if self.state.ties.forget_offer(order) || order.is_aside {
             self.state.waiting.wake_for_sweeps();
         }
         self.orders.remove(slot)

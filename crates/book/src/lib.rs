@@ -4,7 +4,7 @@
 //!
 //! Each call does a bounded amount of work, in this order of urgency:
 //!
-//! 1. the rest of an order that has met too many offers for one step;
+//! 1. the rest of an order that has met too many offers for one step, or of the crosses of an outage;
 //! 2. the entries whose wait is over, oldest first, and sweeps after all others;
 //! 3. the best bid and ask, while they cross (D16);
 //! 4. the entries that have arrived.
@@ -23,6 +23,7 @@ mod saving;
 mod sweeps;
 mod taking;
 mod ties;
+mod uncrossing;
 mod waiting;
 
 pub use orders::Cell;
@@ -32,10 +33,10 @@ pub use sweeps::Swept;
 use arriving::Arrival;
 use dead::Dead;
 use harbourline_types::book::{Entry, Pick, Picks, Ruling, Ticket};
-use harbourline_types::{Account, ActionId, MarketId, Millis, Reason, Side, Ticks, limits};
+use harbourline_types::{ActionId, MarketId, Millis, Reason, Side, Ticks, limits};
 use orders::Orders;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use taking::Running;
 use ties::Ties;
 use waiting::Waiting;
@@ -46,8 +47,11 @@ const PORTION: usize = limits::MAX_TRADES;
 const VISIT: usize = 16;
 /// A call begins no further step once it has taken this many looks.
 const CALL: usize = PORTION * VISIT;
+/// The longest that an entry waits for later ones: as long as a fence may take.
+const PATIENCE_MS: Millis = 2_000;
 
-/// What an end waits for, besides earlier entries that concern its order.
+/// What an end waits for, besides earlier entries that concern its order. An order waits for that time
+/// too, if it would end an offer of its owner's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
     /// The fence that must have passed; 0 for none.
@@ -68,14 +72,14 @@ pub enum Event {
     Ruled(Side, ActionId, Ruling),
     /// The entry has had all its picks and rulings. Each entry but a sweep is done once.
     Done(Ticket),
-    /// This order does not run as it arrives.
-    Waits(Side, ActionId),
-    /// A waiting order has let go of what it held, and holds anew.
-    Holds(Ticket),
+    /// This order does not run as it arrives, or has let go of what it held and waits on.
+    Waits { ticket: Ticket, order: ActionId, is_new: bool, holds: bool },
     /// Unless it is refused or dies, the sweep must be given to [`Book::sweep_ended`].
     Swept(Ticket, Swept),
     /// This sweep's picks have kept another order from offers that it would have had, for the first time.
     Hinders(Ticket),
+    /// The book takes one step to clear a cross. What that does follows.
+    Uncrosses,
 }
 
 #[derive(Clone, Debug)]
@@ -100,8 +104,6 @@ struct State {
     waiting: Waiting,
     dead: Dead,
     ties: Ties,
-    /// The asks that are set aside, by their owners (D8).
-    aside: BTreeSet<(Account, orders::Slot)>,
     events: VecDeque<Event>,
     /// Those that the caller has yet to count.
     looks: usize,
@@ -120,7 +122,6 @@ impl Book {
             waiting: Waiting::default(),
             dead: Dead::default(),
             ties: Ties::default(),
-            aside: BTreeSet::new(),
             events: VecDeque::new(),
             looks: 0,
         };
@@ -182,6 +183,7 @@ impl Book {
             || !self.state.arrivals.is_empty()
             || self.dead_top().is_some()
             || self.crossing().is_some()
+            || self.first_parked().is_some()
     }
 
     /// The work done since this was last asked, in offers visited (D24).
@@ -223,6 +225,8 @@ impl Book {
         } else if let Some(running) = self.state.running.take() {
             self.emit(Event::Released(running.ticket));
             self.run(running);
+        } else if self.first_parked().is_some() {
+            self.uncross();
         } else if let Some(number) = self.state.waiting.pop_due() {
             self.review(number);
         } else if self.crossing().is_some() {

@@ -1,6 +1,6 @@
 //! An order, as the book counts it.
 
-use harbourline_types::book::{Placing, Sweeping};
+use harbourline_types::book::{Placing, Sweeping, is_far_from};
 use harbourline_types::{
     Account, ActionId, KeyMark, Limit, Lots, Millis, Serial, Side, Ticks, TimeInForce,
 };
@@ -23,6 +23,8 @@ pub struct Order {
     pub entered: u64,
     /// When it came to rest.
     pub rank: u64,
+    /// The time of that, or its date if the book was down.
+    pub since: Millis,
     /// It includes what is `counted`.
     pub size: Lots,
     /// What had been picked of the orders that it replaced.
@@ -37,10 +39,14 @@ pub struct Order {
     pub is_withdrawn: bool,
     /// Its key has been revoked.
     pub is_unmarked: bool,
-    /// A bid of its owner's has passed it, and its sender has yet to say that it ends.
+    /// An order of its owner's has passed it, and the sender has yet to say that it ends.
     pub is_aside: bool,
     /// It has been so, if only for a time.
     pub was_passed: bool,
+    /// It came to rest while the book was down, and has yet to cross since.
+    pub is_untried: bool,
+    /// It has crossed then, and is out of its queue until its turn to take.
+    pub is_parked: bool,
 }
 
 /// Sorts a side's prices, best first.
@@ -69,6 +75,7 @@ impl Order {
             expires_at: NEVER,
             entered,
             rank: 0,
+            since: placing.date,
             size: placing.limit.lots + placing.counted,
             counted,
             picked: counted,
@@ -78,6 +85,8 @@ impl Order {
             is_unmarked: false,
             is_aside: false,
             was_passed: false,
+            is_untried: false,
+            is_parked: false,
         };
         Order { expires_at: placing.expires_at.filter(|_| order.rests()).unwrap_or(NEVER), ..order }
     }
@@ -93,6 +102,7 @@ impl Order {
             tif: TimeInForce::Fok,
             expires_at: None,
             named: None,
+            date: 0,
         };
         Order::new(&placing, 0, 0)
     }
@@ -107,11 +117,25 @@ impl Order {
 
     /// The lots that a new order could take.
     pub fn free(&self) -> Lots {
-        if self.is_aside { 0 } else { self.unpicked().saturating_sub(self.held) }
+        if self.is_aside || self.is_parked { 0 } else { self.unpicked().saturating_sub(self.held) }
     }
 
     pub fn is_on_offer(&self) -> bool {
         self.free() > 0 && !self.is_withdrawn
+    }
+
+    /// Of two offers that cross, the one with the later turn takes.
+    pub fn turn(&self) -> (Millis, u64) {
+        (self.since, self.rank)
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.held > 0 && !self.is_withdrawn
+    }
+
+    /// Whether it would go past lots at the price `hidden` to a `price` that is far worse.
+    pub fn passes_far(&self, hidden: Ticks, price: Ticks) -> bool {
+        self.side.accepts(price, hidden) && is_far_from(hidden, price)
     }
 
     pub fn is_filled(&self) -> bool {

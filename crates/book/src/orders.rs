@@ -24,7 +24,52 @@ struct Half {
     by_id: Index<64>,
     /// By level and rank.
     queue: Sorted<(u64, u64), Slot>,
+    /// Likewise, those that waiting orders hold lots of, and those that are aside.
+    held: Sorted<(u64, u64), Slot>,
+    aside: Sorted<(u64, u64), Slot>,
+    /// By turn.
+    parked: Sorted<(u64, u64), Slot>,
     by_owner: Sorted<(Account, Slot), ()>,
+    aside_by_owner: Sorted<(Account, Slot), ()>,
+}
+
+/// Which of the indexes have an order.
+#[derive(Clone, Copy, Default)]
+struct Filed {
+    queue: bool,
+    held: bool,
+    aside: bool,
+    parked: bool,
+}
+
+impl Filed {
+    fn of(order: &Order) -> Filed {
+        let (queue, held) = (order.is_on_offer(), order.is_held());
+        Filed { queue, held, aside: order.is_aside, parked: order.is_parked }
+    }
+}
+
+fn refile<K: Copy + Ord, V: Copy>(
+    index: &mut Sorted<K, V>,
+    change: (bool, bool),
+    key: K,
+    value: V,
+) {
+    match change {
+        (false, true) => index.insert(key, value),
+        (true, false) => _ = index.remove(&key),
+        _ => {}
+    }
+}
+
+impl Half {
+    fn refile(&mut self, (slot, order): (Slot, &Order), was: Filed, is: Filed) {
+        refile(&mut self.queue, (was.queue, is.queue), place(order), slot);
+        refile(&mut self.held, (was.held, is.held), place(order), slot);
+        refile(&mut self.aside, (was.aside, is.aside), place(order), slot);
+        refile(&mut self.aside_by_owner, (was.aside, is.aside), (order.owner, slot), ());
+        refile(&mut self.parked, (was.parked, is.parked), order.turn(), slot);
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -70,6 +115,24 @@ impl Orders {
         self.halves[side as usize].queue.after(None).map(|(_, slot)| slot)
     }
 
+    pub fn best_held(&self, side: Side) -> Option<Slot> {
+        self.halves[side as usize].held.first().map(|(_, slot)| slot)
+    }
+
+    /// Best first.
+    pub fn aside(&self, side: Side) -> impl Iterator<Item = Slot> {
+        self.halves[side as usize].aside.after(None).map(|(_, slot)| slot)
+    }
+
+    pub fn first_parked(&self) -> Option<Slot> {
+        self.halves.iter().filter_map(|half| half.parked.first()).min().map(|(_, slot)| slot)
+    }
+
+    pub fn has_aside(&self, (side, owner): (Side, Account)) -> bool {
+        let next = self.halves[side as usize].aside_by_owner.after(Some((owner, 0))).next();
+        next.is_some_and(|((of, _), ())| of == owner)
+    }
+
     pub fn next_owned(&self, (side, owner): (Side, Account), after: Slot) -> Option<Slot> {
         let ((of, slot), ()) =
             self.halves[side as usize].by_owner.after(Some((owner, after))).next()?;
@@ -105,9 +168,7 @@ impl Orders {
         let half = &mut self.halves[order.side as usize];
         half.by_id.remove(&order.id, slot);
         half.by_owner.remove(&(order.owner, slot));
-        if order.is_on_offer() {
-            half.queue.remove(&place(&order));
-        }
+        half.refile((slot, &order), Filed::of(&order), Filed::default());
         if order.expires_at != NEVER {
             self.by_expiry.remove(&(order.expires_at, slot));
         }
@@ -119,23 +180,16 @@ impl Orders {
         let Some(Cell(Content::Order(order))) = self.table.cell(slot) else {
             unreachable!("slot {slot} has no order")
         };
-        let before = *order;
+        let before = Filed::of(order);
         how(order);
-        let half = &mut self.halves[order.side as usize];
-        match (before.is_on_offer(), order.is_on_offer()) {
-            (false, true) => half.queue.insert(place(order), slot),
-            (true, false) => _ = half.queue.remove(&place(order)),
-            _ => {}
-        }
+        self.halves[order.side as usize].refile((slot, order), before, Filed::of(order));
     }
 
     fn file(&mut self, slot: Slot, order: &Order) {
         let half = &mut self.halves[order.side as usize];
         half.by_id.insert(&order.id, slot);
         half.by_owner.insert((order.owner, slot), ());
-        if order.is_on_offer() {
-            half.queue.insert(place(order), slot);
-        }
+        half.refile((slot, order), Filed::default(), Filed::of(order));
         if order.expires_at != NEVER {
             self.by_expiry.insert((order.expires_at, slot), ());
         }

@@ -5,7 +5,7 @@ use crate::Book;
 use crate::fitting::{Need, fit};
 use crate::order::Order;
 use crate::orders::{Slot, place};
-use crate::taking::Halt;
+use crate::taking::{Halt, MOST_OWN};
 use crate::ties::{Sweep, Tied};
 use harbourline_types::book::{Sweeping, is_far_from};
 use harbourline_types::{ActionId, Lots, Ticks};
@@ -51,6 +51,8 @@ pub struct Reach {
     offers: Vec<Slot>,
     /// By leg, with positions among those.
     needs: Vec<Need>,
+    /// The best offer that a waiting order holds.
+    held: Option<Slot>,
 }
 
 impl Reach {
@@ -93,7 +95,7 @@ impl Book {
         }
         // Finding, counting and fitting each take a look or two.
         self.state.looks += 4 * offers.len() + sweep.legs.len();
-        Reach { walks, offers, needs }
+        Reach { walks, offers, needs, held: self.best_held(sweep.side.opposite()) }
     }
 
     fn ranked(&self, slots: impl Iterator<Item = Slot>) -> Vec<Slot> {
@@ -103,7 +105,7 @@ impl Book {
         slots
     }
 
-    /// As many of the best offers as could cover all of a sweep's legs, and those that are named or tied.
+    /// As many of the best offers as could cover all of a sweep's legs, and those that are named, tied or aside.
     /// None lies behind an offer of its owner's that it may not end (D8).
     fn walk(&mut self, sweep: &Sweeping, legs: Vec<usize>) -> Walk {
         let lots = sweep.legs.iter().map(|leg| leg.lots).fold(0, Lots::saturating_add);
@@ -116,7 +118,14 @@ impl Book {
             self.orders[*slot].owner != order.owner && !self.is_dead(&self.orders[*slot])
         };
         let tied = self.ties_before((&order, &named), None).map(|(_, tied)| tied.slot);
-        let others = self.named(order.side.opposite(), &named).filter(may_take).chain(tied);
+        let aside = self.orders.aside(order.side.opposite()).take(if named.is_empty() {
+            MOST_OWN
+        } else {
+            0
+        });
+        let aside = aside.take_while(|slot| order.side.accepts(price, self.orders[*slot].price));
+        let others =
+            self.named(order.side.opposite(), &named).chain(aside).filter(may_take).chain(tied);
         let others = others.filter(|slot| match plan.halt {
             Some(Halt::OwnOffer(own)) => place(&self.orders[*slot]) < place(&self.orders[own]),
             _ => true,
@@ -141,8 +150,8 @@ impl Book {
 
     pub(crate) fn count(&self, sweep: &Sweeping, slot: Slot, counting: Counting) -> Lots {
         let offer = &self.orders[slot];
-        let held = if counting == Counting::AtBest { offer.held } else { 0 };
-        let (mut lots, mut awaited) = (offer.free() + held, 0 as Lots);
+        let held = if counting == Counting::AtBest { 0 } else { offer.held };
+        let (mut lots, mut awaited) = (offer.unpicked() - held, 0 as Lots);
         for (other, tied) in self.state.ties.on(offer) {
             if other.has_picked() {
                 lots += if counts_picks_of(sweep, other, counting) { tied.lots } else { 0 };
@@ -168,7 +177,7 @@ impl Book {
         passed.collect()
     }
 
-    /// Whether `shares` would leave a tied offer, which they do not count, for a far worse one that no leg
+    /// Whether `shares` would leave a tied or held offer, which they do not count, for a far worse one that no leg
     /// names. Otherwise anyone could hide a book with a failing sweep, and be bought from at any price.
     fn passes_far(
         &self,
@@ -179,11 +188,15 @@ impl Book {
     ) -> bool {
         reach.walks.iter().filter(|walk| walk.named.is_empty()).any(|walk| {
             let Some(worst) = self.worst_of(walk, shares) else { return false };
-            self.ties_before((&walk.order, &[]), Some(worst)).any(|(other, tied)| {
-                let price = self.orders[tied.slot].price;
-                !counts_picks_of(sweep, other, counting)
-                    && is_far_from(price, self.orders[worst].price)
-            })
+            let is_far = |held: Slot| {
+                walk.order.passes_far(self.orders[held].price, self.orders[worst].price)
+            };
+            counting != Counting::AtBest && reach.held.is_some_and(is_far)
+                || self.ties_before((&walk.order, &[]), Some(worst)).any(|(other, tied)| {
+                    let price = self.orders[tied.slot].price;
+                    !counts_picks_of(sweep, other, counting)
+                        && is_far_from(price, self.orders[worst].price)
+                })
         })
     }
 

@@ -10,8 +10,8 @@ use crate::reach::{Counting, Reach, Shares};
 use crate::taking::{Halt, MOST_OWN};
 use crate::ties::{Stage, Sweep};
 use crate::waiting::{Need, Waiter};
-use crate::{Book, Event, PORTION, VISIT, Wait};
-use harbourline_types::book::{Ending, Entry, Pick, Sweeping, SweepingLeg, Ticket};
+use crate::{Book, Event, PORTION, VISIT};
+use harbourline_types::book::{Ending, Pick, Sweeping, SweepingLeg, Ticket};
 use harbourline_types::{ActionId, CloseCause, Millis, Reason};
 use serde::{Deserialize, Serialize};
 
@@ -32,14 +32,15 @@ impl Book {
     pub(crate) fn try_sweep(
         &mut self,
         number: u64,
-        (ticket, sweep): (Ticket, &Sweeping),
+        (arrival, sweep): (&Arrival, &Sweeping),
         has_waited: bool,
     ) {
+        let ticket = arrival.ticket;
         let waited = self.state.ties.remove(ticket.number).map(|(waited, _)| waited.until);
         let until = waited.unwrap_or(self.state.now.saturating_add(sweep.waits_ms));
         let reach = self.reach(sweep);
         if reach.halts(Halt::DeadOffers) {
-            return self.keep_sweep_waiting(number, (ticket, sweep), &vec![], (until, vec![]));
+            return self.keep_sweep_waiting(number, (arrival, sweep), &vec![], (until, vec![]));
         }
         let may_wait = self.state.now < until && self.state.waiting.has_room();
         let now = self.share(sweep, &reach, Counting::Now);
@@ -47,12 +48,17 @@ impl Book {
         // One that is alone is in no ring, so like any order it waits rather than pay more.
         let would_wait = may_wait && (now.is_none() || sweep.is_alone && !ties.is_empty());
         let later = would_wait.then(|| self.share(sweep, &reach, Counting::AfterWaiting)).flatten();
-        let swept = match (self.state.down, now, later) {
+        // Like any order, it ends its owner's offers no sooner than a cancel could (D8).
+        let is_delayed = |shares: &&Shares| {
+            arrival.wait.until > self.state.now && !self.own_passed(&reach, shares).is_empty()
+        };
+        let delayed = now.as_ref().filter(is_delayed).map(|now| (now.clone(), arrival.wait.until));
+        let swept = match (self.state.down, now, later.map(|later| (later, until)).or(delayed)) {
             (Some(reason), ..) => Swept::Refused(reason),
-            (_, _, Some(later)) => {
+            (_, _, Some((later, due))) => {
                 self.note_hindrances(&ties);
-                let needs = vec![Need::Sweeps, Need::Time(until)];
-                self.keep_sweep_waiting(number, (ticket, sweep), &later, (until, needs));
+                let needs = vec![Need::Sweeps, Need::Time(due)];
+                self.keep_sweep_waiting(number, (arrival, sweep), &later, (until, needs));
                 let waits = Event::Swept(ticket, Swept::Waits(self.ids_in(&later)));
                 return self.state.events.extend((!has_waited).then_some(waits));
             }
@@ -123,14 +129,14 @@ impl Book {
     fn keep_sweep_waiting(
         &mut self,
         number: u64,
-        (ticket, sweep): (Ticket, &Sweeping),
+        (arrival, sweep): (&Arrival, &Sweeping),
         wanted: &Shares,
         (until, needs): (Millis, Vec<Need>),
     ) {
         let waiting =
             Sweep { age: sweep.age(), stage: Stage::Waits, number, until, places: Vec::new() };
-        self.file_sweep(ticket, waiting, wanted);
-        let arrival = Arrival::new(ticket, Entry::Sweep(sweep.clone().into()), Wait::default());
+        self.file_sweep(arrival.ticket, waiting, wanted);
+        let arrival = arrival.clone();
         let subjects = wanted.iter().flat_map(|(_, slot, _)| self.uses(*slot)).collect();
         self.state.waiting.insert(number, Waiter { arrival, subjects, holding: Vec::new(), needs });
     }

@@ -1,10 +1,12 @@
-//! Picks trades: for an order that arrives (D4, D8), and for offers that cross (D16).
+//! Picks trades: for an order that arrives (D4, D8), and gives back those that fail (D16).
 
-use crate::order::Order;
+use crate::order::{Order, level};
 use crate::orders::{Slot, place};
 use crate::{Book, CALL, Event, PORTION, VISIT};
-use harbourline_types::book::{Ending, Pick, Picks, Ruling, Ticket, is_far_from};
-use harbourline_types::{ActionId, CloseCause, KeyMark, Lots, Reason, Side, Ticks, TimeInForce};
+use harbourline_types::book::{Ending, Pick, Picks, Ruling, Ticket};
+use harbourline_types::{
+    ActionId, CloseCause, KeyMark, Lots, Millis, Reason, Side, Ticks, TimeInForce,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -36,7 +38,7 @@ pub struct Plan {
 pub enum Halt {
     /// At this offer of its owner's, which it may not end.
     OwnOffer(Slot),
-    /// At an offer that is far worse than one which a sweep has picked.
+    /// At an offer, or a price to rest at, that is far worse than a hidden offer's.
     FarOffer,
     /// It has met a portion of live offers.
     Portion,
@@ -46,8 +48,14 @@ pub enum Halt {
 
 impl Book {
     /// Looks at the `named` offers, or else at all, best first. It changes nothing but to withdraw the
-    /// dead offers that it meets. It goes to none that is far worse than the price `tied`.
-    pub(crate) fn plan(&mut self, order: &Order, named: &[ActionId], tied: Option<Ticks>) -> Plan {
+    /// dead offers that it meets. It goes to no price that is far worse than `hidden`.
+    pub(crate) fn plan(
+        &mut self,
+        order: &Order,
+        named: &[ActionId],
+        hidden: Option<Ticks>,
+    ) -> Plan {
+        let is_far = |price| hidden.is_some_and(|hidden| order.passes_far(hidden, price));
         let other = order.side.opposite();
         let queued = self.orders.queue(other).take_while(|_| named.is_empty());
         let slots = self.named(other, named).filter(|slot| self.orders[*slot].is_on_offer());
@@ -62,9 +70,7 @@ impl Book {
             } else if self.is_dead(offer) {
                 dead.push(slot);
                 plan.halt = (dead.len() == CALL).then_some(Halt::DeadOffers);
-            } else if tied.is_some_and(|tied| {
-                order.side.accepts(offer.price, tied) && is_far_from(tied, offer.price)
-            }) {
+            } else if is_far(offer.price) {
                 plan.halt = Some(Halt::FarOffer);
             } else if offer.owner == order.owner && !self.may_end(order, offer) {
                 plan.halt = Some(Halt::OwnOffer(slot));
@@ -78,9 +84,34 @@ impl Book {
                 plan.halt = Some(Halt::Portion);
             }
         }
+        if order.rests() && plan.left > 0 && is_far(order.price) {
+            plan.halt.get_or_insert(Halt::FarOffer);
+        }
         self.state.looks += plan.takes.len() + plan.own.len();
         dead.into_iter().for_each(|slot| self.withdraw(slot));
         plan
+    }
+
+    /// The best live offer that a waiting order holds lots of.
+    pub(crate) fn best_held(&mut self, side: Side) -> Option<Slot> {
+        while let Some(slot) = self.orders.best_held(side) {
+            if !self.is_dead(&self.orders[slot]) {
+                return Some(slot);
+            }
+            self.withdraw(slot);
+        }
+        None
+    }
+
+    /// The best price at which lots are held or tied, and so may come back at anyone's will.
+    fn best_hidden(&mut self, side: Side) -> Option<Ticks> {
+        let held = self.best_held(side).map(|slot| self.orders[slot].price);
+        held.into_iter().chain(self.best_tied(side)).min_by_key(|price| level(side, *price))
+    }
+
+    /// The time from which an order counts in a cross, if it came to rest now.
+    fn seniority(&self, order: &Order) -> Millis {
+        if self.state.down.is_some() { order.since.min(self.state.now) } else { self.state.now }
     }
 
     /// Those of `ids` that the book has, best first, and each once.
@@ -92,7 +123,7 @@ impl Book {
     }
 
     /// Whether `order` may end this offer of its owner's (D8).
-    fn may_end(&self, order: &Order, offer: &Order) -> bool {
+    pub(crate) fn may_end(&self, order: &Order, offer: &Order) -> bool {
         order.signer == KeyMark::OWNER
             || order.signer == offer.signer && !self.state.dead.is_unmarked(offer)
     }
@@ -105,7 +136,8 @@ impl Book {
             return;
         };
         if ruling == Ruling::Rests && !order.is_filled() {
-            order.rank = self.next_number();
+            (order.rank, order.since) = (self.next_number(), self.seniority(order));
+            order.is_untried = self.state.down.is_some();
             self.orders.insert(*order);
         }
         self.rule(order, ruling);
@@ -123,9 +155,8 @@ impl Book {
             Ok(()) if !self.can_take(order) => return Some(Ruling::Rests),
             Ok(()) => {}
         }
-        let is_guarded = !order.rests() && named.is_empty();
-        let tied = is_guarded.then(|| self.best_tied(order.side.opposite())).flatten();
-        let plan = self.plan(order, named, tied);
+        let hidden = named.is_empty().then(|| self.best_hidden(order.side.opposite())).flatten();
+        let plan = self.plan(order, named, hidden);
         if plan.halt == Some(Halt::DeadOffers) {
             return None;
         } else if let Err(reason) = self.check(order, named, &plan) {
@@ -133,7 +164,7 @@ impl Book {
         }
         let picks = self.pick(order, &plan);
         self.emit_picks(order, picks);
-        plan.own.iter().for_each(|slot| self.displace(order, *slot));
+        plan.own.iter().for_each(|slot| self.pass(order, *slot));
         match plan.halt {
             Some(Halt::FarOffer) => refused(Reason::Contended),
             Some(Halt::OwnOffer(_)) => Some(Ruling::Ended(Ending::Closed(CloseCause::SelfTrade))),
@@ -143,16 +174,24 @@ impl Book {
         }
     }
 
-    pub(crate) fn check_admissible(&self, order: &Order) -> Result<(), Reason> {
-        let is_within_limit = |price| order.side.accepts(order.price, price);
+    pub(crate) fn check_admissible(&mut self, order: &Order) -> Result<(), Reason> {
+        let other = order.side.opposite();
+        // While the book is down, orders from before this one's date may be yet to come.
+        let would_take = |offer: &Order| {
+            order.side.accepts(order.price, offer.price) && self.state.down.is_none()
+        };
         if order.expires_at <= self.state.now {
             Err(Reason::Expired)
-        } else if order.tif == TimeInForce::PostOnly
-            && self.best(order.side.opposite()).is_some_and(is_within_limit)
-        {
-            Err(Reason::WouldTake)
-        } else {
+        } else if order.tif != TimeInForce::PostOnly {
             self.state.down.filter(|_| !order.rests()).map_or(Ok(()), Err)
+        } else if self.orders.best(other).is_some_and(|best| would_take(&self.orders[best])) {
+            Err(Reason::WouldTake)
+        } else if self.state.down.is_none()
+            && self.best_hidden(other).is_some_and(|hidden| order.passes_far(hidden, order.price))
+        {
+            Err(Reason::Contended)
+        } else {
+            Ok(())
         }
     }
 
@@ -160,11 +199,14 @@ impl Book {
         order.tif != TimeInForce::PostOnly && self.state.down.is_none()
     }
 
-    /// Refuses a take that would do nothing, and an order of all or none that would not get all.
+    /// Refuses a take that would do nothing, and an order of all or none that would not get all. The book
+    /// cannot tell whether an offer that it lacks has gone, so it calls that the wrong one.
     fn check(&self, order: &Order, named: &[ActionId], plan: &Plan) -> Result<(), Reason> {
         let (is_whole, other) = (order.tif == TimeInForce::Fok, order.side.opposite());
-        let is_offered =
-            |slot| self.orders[slot].is_on_offer() && !self.is_dead(&self.orders[slot]);
+        let live = || {
+            let offers = self.named(other, named).map(|slot| &self.orders[slot]);
+            offers.filter(|offer| !self.is_dead(offer))
+        };
         let meets_any = !plan.takes.is_empty() || !plan.own.is_empty();
         if is_whole && (plan.halt == Some(Halt::Portion) || plan.own.len() > MOST_OWN) {
             Err(Reason::TooManyOffers)
@@ -174,10 +216,14 @@ impl Book {
             Err(Reason::Contended)
         } else if let Some(Halt::OwnOffer(_)) = plan.halt {
             Err(Reason::SelfTrade)
-        } else if named.is_empty() || self.named(other, named).any(is_offered) {
+        } else if named.is_empty() || live().any(Order::is_on_offer) {
             Err(Reason::NotEnoughOffered)
-        } else {
+        } else if live().any(Order::is_held) {
+            Err(Reason::Contended)
+        } else if self.named(other, named).len() > 0 {
             Err(Reason::OfferGone)
+        } else {
+            Err(Reason::WrongOffer)
         }
     }
 
@@ -192,47 +238,11 @@ impl Book {
         Pick { maker: self.orders[slot].id, price: self.orders[slot].price, lots }
     }
 
-    fn emit_picks(&mut self, taker: &Order, picks: Vec<Pick>) {
+    pub(crate) fn emit_picks(&mut self, taker: &Order, picks: Vec<Pick>) {
         if !picks.is_empty() {
             let market = self.state.market;
             self.emit(Event::Picked(Picks { market, taker: taker.id, side: taker.side, picks }));
         }
-    }
-
-    /// The best bid and ask, the newer first, if they cross and may trade.
-    pub(crate) fn crossing(&self) -> Option<(Slot, Slot)> {
-        let (bid, ask) = (self.orders.best(Side::Buy)?, self.orders.best(Side::Sell)?);
-        let is_crossed = self.orders[bid].price >= self.orders[ask].price;
-        let pair =
-            if self.orders[bid].rank > self.orders[ask].rank { (bid, ask) } else { (ask, bid) };
-        (is_crossed && self.state.down.is_none()).then_some(pair)
-    }
-
-    /// The newer of the best bid and ask takes, for as long as it is that.
-    pub(crate) fn uncross(&mut self) {
-        let Some((newer, older)) = self.crossing() else { return };
-        let (taker, offer) = (self.orders[newer], self.orders[older]);
-        if taker.tif == TimeInForce::PostOnly {
-            return self.close(newer, Ending::Closed(CloseCause::WouldTake));
-        } else if taker.owner == offer.owner && self.may_end(&taker, &offer) {
-            return self.displace(&taker, older);
-        } else if taker.owner == offer.owner {
-            return self.close(newer, Ending::Closed(CloseCause::SelfTrade));
-        }
-        let (mut picks, most_looks) = (Vec::new(), self.state.looks + 2 * CALL);
-        while picks.len() < PORTION && self.state.looks < most_looks {
-            if let Some(dead) = self.dead_top() {
-                self.withdraw(dead);
-                continue;
-            }
-            let is_next =
-                |pair: &(Slot, Slot)| pair.0 == newer && self.orders[pair.1].owner != taker.owner;
-            let Some((_, older)) = self.crossing().filter(is_next) else { break };
-            let lots = self.orders[newer].free().min(self.orders[older].free());
-            self.orders.change(newer, |order| order.pick(lots));
-            picks.push(self.pick_offer(older, lots));
-        }
-        self.emit_picks(&taker, picks);
     }
 
     pub(crate) fn give_back(&mut self, picks: &Picks, settled: &[Pick]) {

@@ -2,7 +2,7 @@
 //!
 //! Each is either due for a look, or parked under what it was last found to need. So none is
 //! looked at until that has happened. No ring can form (D10): an entry waits for a later one only while
-//! that waits for no entry.
+//! that waits for no entry, or for a bounded time.
 
 use crate::arriving::Arrival;
 use crate::orders::Slot;
@@ -24,6 +24,8 @@ pub enum Subject {
     /// It does any of those to an order of this owner's.
     Owner(Side, Account),
     Stops(Side, Account),
+    /// It waits for its delay, and could take any order of this side, since it goes further than one step.
+    Any(Side),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,7 +34,7 @@ pub enum Need {
     Fence(u64),
     /// That this waiter has gone.
     Waiter(u64),
-    /// That a sweep has ended, or an offer that one has picked, or that an ask is no longer aside.
+    /// That a sweep has ended, or an offer that one has picked, or that an offer is no longer aside.
     Sweeps,
 }
 

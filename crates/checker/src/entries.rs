@@ -13,13 +13,13 @@ formats! {
         Stop { market: u64, owner: Key, scope: Scope },
         Revoked { market: u64, owner: Key, key: KeyMark },
         Sweep(Sweeping),
-        Displace { market: u64, offer: Id },
-        Restore { market: u64, offer: Id },
+        Displace { market: u64, side: Side, offer: Id },
+        Restore { market: u64, side: Side, offer: Id },
     }
     #[derive(Copy)]
     pub struct Placing {
         pub party: Party, pub signer: KeyMark, pub serial: Serial, pub limit: Limit, pub counted: u64,
-        pub tif: Tif, pub expires_at: Option<u64>, pub named: Option<Id>,
+        pub tif: Tif, pub expires_at: Option<u64>, pub named: Option<Id>, pub date: u64,
     }
     pub struct Sweeping {
         pub fill: FillId, pub market: u64, pub side: Side, pub party: Party, pub signer: KeyMark, pub escrowed_at: u64,
@@ -39,15 +39,15 @@ formats! {
     }
     pub struct Picks { pub market: u64, pub taker: Id, pub side: Side, pub picks: Vec<Pick> }
     #[derive(Copy)] pub struct Pick { pub maker: Id, pub price: u64, pub lots: u64 }
-    #[derive(Copy)] pub enum Ruling { Rests, Sized { lots: u64, counted: u64 }, Displaced(Id), Ended(Ending), Passed(Id) }
+    #[derive(Copy)] pub enum Ruling { Rests, Sized { lots: u64, counted: u64 }, Passed(Id), Ended(Ending), Aside }
     #[derive(Copy)] pub enum Ending { Ran, Entry(u64), Closed(Cause), Refused(Reason) }
 
     #[expect(clippy::large_enum_variant, reason = "about half of all moves are entries")]
     pub enum Move {
         Entered(Ticket, Entry), Released(Ticket), Bound { picks: u16, fill: Result<FillId, Reason> },
-        FillEnded(FillId), Unbound, Heard(u64), Down(Reason), Up, Holds(Ticket),
+        FillEnded(FillId), Unbound, Heard(u64), Down(Reason), Up, Waits { ticket: Ticket, holds: bool },
         Swept { picks: Vec<(u16, Pick)>, own_offers: Vec<Id> }, SweepEnded { ticket: Ticket, has_settled: bool },
-        Waits(Id),
+        Uncrosses,
     }
     #[derive(Copy, PartialOrd, Ord)] pub struct Ticket { pub side: Side, pub number: u64 }
 }

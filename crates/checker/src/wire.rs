@@ -175,7 +175,7 @@ formats! {
     pub struct Share { pub stage: WholeStage, pub whole: u32, pub owner: Key, pub positions: Vec<u32> }
     #[derive(Copy)] pub enum WholeStage { Settled, Certified, PairSettled }
     #[derive(Copy)]
-    pub enum Cause { Cancel(Id), CancelAll, DeadMansSwitch, Replaced, Expired, SelfTrade, WouldTake, Delisted }
+    pub enum Cause { Cancel(Id), CancelAll, DeadMansSwitch, Replaced, Expired, SelfTrade, WouldTake, Delisted, Contended }
     pub enum Fate {
         NotYet, Never, Forgotten, Pending { in_doubt: bool },
         Answered { answer: Ref, filled: u64, open: Option<OpenOrder> },

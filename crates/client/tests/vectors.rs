@@ -277,6 +277,7 @@ fn book_records() -> Vec<Record> {
         tif,
         expires_at,
         named: None,
+        date: TIME,
     };
     let replacing =
         book::Replacing { old: order, order: placing, counts_picks: true, most_picked: 3 };
@@ -289,6 +290,8 @@ fn book_records() -> Vec<Record> {
         stop(book::Scope::AllButFrom(serial)),
         stop(book::Scope::SessionThrough(serial)),
         Entry::Revoked { market, owner, key: signer },
+        Entry::Displace { market, side, offer: maker },
+        Entry::Restore { market, side, offer: maker },
     ];
     let pick = book::Pick { maker, price, lots };
     let swept = book::Swept { fill, party, picks: vec![(1, pick)], own_offers: vec![maker] };
@@ -296,9 +299,11 @@ fn book_records() -> Vec<Record> {
         Ending::Ran,
         Ending::Entry(9),
         Ending::Closed(CloseCause::Expired),
+        Ending::Closed(CloseCause::Contended),
         Ending::Refused(Reason::OfferGone),
     ];
-    let rulings = [Ruling::Rests, Ruling::Sized { lots, counted: 1 }, Ruling::Displaced(maker)];
+    let rulings =
+        [Ruling::Rests, Ruling::Sized { lots, counted: 1 }, Ruling::Passed(maker), Ruling::Aside];
     let rulings = rulings.into_iter().chain(endings.map(Ruling::Ended));
     let replies = rulings.map(|ruling| Reply::Ruled(order, ruling)).chain([
         Reply::Picked(fill, book::Picks { market, taker: order, side, picks: vec![pick] }),
@@ -330,7 +335,9 @@ fn book_records() -> Vec<Record> {
         Move::Heard(5),
         Move::Down(Reason::GroupUnreachable),
         Move::Up,
-        Move::Holds(ticket),
+        Move::Uncrosses,
+        Move::Waits { ticket, holds: true },
+        Move::Swept { picks: vec![(1, pick)], own_offers: vec![maker] },
         Move::SweepEnded { ticket, has_settled: true },
     ];
     let replies = book::Replies { replies: replies.collect(), question: Some(5), time: TIME };

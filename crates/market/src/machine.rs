@@ -226,6 +226,7 @@ impl Machine for Exchange {
         self.advance_upgrade(out);
         self.tend_books(out);
         self.tend_entries(out);
+        self.give_up_counts(out);
         self.resume_actions(out);
         self.publish_feeds(out);
         self.send_replies(out);

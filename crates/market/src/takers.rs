@@ -39,6 +39,8 @@ pub struct Taker {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SideEffects {
     pub replaced: Option<Replaced>,
+    /// Whether that order has traded less than this one was sized by (D12).
+    pub is_short: bool,
     pub own_offers: Vec<ActionId>,
     /// How many fills an ioc has had so far.
     pub fills: u64,
@@ -68,7 +70,13 @@ impl Taker {
 
 impl SideEffects {
     pub fn new(replaced: Option<Replaced>) -> SideEffects {
-        SideEffects { replaced, own_offers: Vec::new(), fills: 0, totals: Some(Totals::default()) }
+        SideEffects {
+            replaced,
+            is_short: false,
+            own_offers: Vec::new(),
+            fills: 0,
+            totals: Some(Totals::default()),
+        }
     }
 
     /// Adds the trades of one fill, in which the order pays `fee`, to its totals (O14).
@@ -84,7 +92,9 @@ impl SideEffects {
 
     /// Whether there is more to say of the order than its request and receipt do.
     pub fn is_news(&self) -> bool {
-        self.replaced.is_some_and(|old| !old.was_untouched()) || !self.own_offers.is_empty()
+        self.is_short
+            || self.replaced.is_some_and(|old| !old.was_untouched())
+            || !self.own_offers.is_empty()
     }
 
     pub fn is_change(&self) -> bool {
@@ -93,7 +103,7 @@ impl SideEffects {
 
     pub fn tell(self, party: Party, out: &mut Output) -> Option<RecordRef> {
         let (Party { order: id, owner }, is_news) = (party, self.is_news());
-        let SideEffects { replaced, own_offers, fills, totals } = self;
+        let SideEffects { replaced, own_offers, fills, totals, .. } = self;
         let totals = totals.filter(|_| fills >= limits::MAX_CARRIED as u64);
         let effects =
             || Record::Effects(Effects { id, owner, replaced, own_offers, totals }.into());

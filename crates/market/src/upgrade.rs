@@ -64,6 +64,10 @@ impl Upgrade {
         }
     }
 
+    pub(crate) fn is_closing(&self) -> bool {
+        self.phase == UpgradePhase::Closing
+    }
+
     /// Whether `input` may still run. The members that sign the export are those of the drain.
     pub(crate) fn admits(&self, input: &Input) -> bool {
         match input {
@@ -153,6 +157,7 @@ impl Exchange {
             && self.purges.all().all(|purge| purge.markets.is_empty())
             && self.purges.deferring().next().is_none()
             && self.trading.errands.is_empty()
+            && self.trading.heirs.is_empty()
             && self.trading.arrivals.iter().all(|(_, arrival)| arrival.is_ruled)
             && self.sweeps.batches.next_lapse().is_none()
             && self.offers.next_expiry().is_none_or(|(time, _)| time > self.cx.now);

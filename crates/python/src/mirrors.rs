@@ -156,6 +156,7 @@ union! { records: CloseCause or Opaque {
     SelfTrade => BySelfTrade,
     WouldTake => ByPostOnly,
     Delisted => ByDelisting,
+    Contended => ByContention,
 }}
 
 union! { records: Fate {

@@ -24,6 +24,9 @@ pub struct Placing {
     pub expires_at: Option<Millis>,
     /// The only offer that it may take, if it is a take.
     pub named: Option<ActionId>,
+    /// When it was escrowed, and after all that its keeper had said by then. Of two orders that cross
+    /// while their book is down, the later one takes (D16).
+    pub date: Millis,
 }
 
 /// One thing that a paying group asks of a book. It concerns only that group's own orders.
@@ -55,14 +58,16 @@ pub enum Entry {
     },
     /// Only a keeper makes these, for either side.
     Sweep(Box<Sweeping>),
-    /// Ends an ask that a bid has [passed](Ruling::Passed), once the sender has listed it in that bid's answer.
+    /// Ends an offer that is [aside](Ruling::Aside). The sender enters one as soon as it hears of that.
     Displace {
         market: MarketId,
+        side: Side,
         offer: ActionId,
     },
-    /// Puts such an ask on offer again. The keeper enters one for each, and its fence lets the above in first.
+    /// Puts such an offer back. The keeper enters one for each, and its fence lets the above in first.
     Restore {
         market: MarketId,
+        side: Side,
         offer: ActionId,
     },
 }
@@ -213,13 +218,13 @@ pub enum Ruling {
     /// The most that it may fill by itself, after a reduction or as a replacement. `counted` is what
     /// had been picked of the orders that it replaced.
     Sized { lots: Lots, counted: Lots },
-    /// It has ended this offer of its owner's, which was in its way.
-    Displaced(ActionId),
+    /// It has gone past this offer of its owner's, which is now aside.
+    Passed(ActionId),
     /// No further pick will name it.
     Ended(Ending),
-    /// As `Displaced`, for a bid that never rests. Its sender may refuse that with no word, so the offer is
-    /// only set aside, until an [`Entry::Displace`] or an [`Entry::Restore`].
-    Passed(ActionId),
+    /// An order of its owner's has passed it. Only a sweep can take it, until an [`Entry::Displace`] or an
+    /// [`Entry::Restore`].
+    Aside,
 }
 
 /// Why an order has left the book, or has never rested in it.
@@ -316,8 +321,11 @@ pub enum Move {
     /// From here on nothing is picked, and an order that cannot rest is refused for this reason.
     Down(Reason),
     Up,
-    /// A waiting order has let go of what it held, and holds anew.
-    Holds(Ticket),
+    /// An order begins to wait, or lets go of what it held and waits on. It may hold what it would take.
+    Waits {
+        ticket: Ticket,
+        holds: bool,
+    },
     /// The sweep that has just taken effect has picked, as in [`Swept`].
     Swept {
         picks: Vec<(u16, Pick)>,
@@ -328,18 +336,18 @@ pub enum Move {
         ticket: Ticket,
         has_settled: bool,
     },
-    /// An order has begun to wait, and holds what it would take.
-    Waits(ActionId),
+    /// The book takes one step to clear a cross (D16). Any picks of that follow.
+    Uncrosses,
 }
 
 /// An order that expires within this time could do so while it waits, so it holds nothing. Otherwise it
 /// could hide the best offers at no risk.
 pub const LEAST_LIFE_TO_HOLD_MS: Millis = 4_500;
 
-/// Whether `price` is over 5% from that of an offer which a sweep has picked. No order that must trade at
-/// once passes such an offer for such a price, or a failing sweep could hide a book.
-pub fn is_far_from(tied: Ticks, price: Ticks) -> bool {
-    tied.abs_diff(price) > tied / 20
+/// Whether `price` is over 5% from that of a `hidden` offer: one that a sweep has picked, or that a waiting
+/// order holds. No order passes it to trade or rest at such a price, or anyone could hide a book at no risk.
+pub fn is_far_from(hidden: Ticks, price: Ticks) -> bool {
+    hidden.abs_diff(price) > hidden / 20
 }
 
 /// The most bytes of entries, replies or moves in one record.

@@ -280,6 +280,8 @@ pub enum CloseCause {
     SelfTrade,
     WouldTake,
     Delisted,
+    /// Its price or its size hung on a fill that was undecided, or that failed (D12, D15).
+    Contended,
 }
 
 impl CloseCause {
@@ -292,6 +294,7 @@ impl CloseCause {
             CloseCause::SelfTrade => Reason::SelfTrade,
             CloseCause::WouldTake => Reason::WouldTake,
             CloseCause::Delisted => Reason::MarketDelisted,
+            CloseCause::Contended => Reason::Contended,
         }
     }
 }
@@ -307,6 +310,7 @@ impl std::fmt::Display for CloseCause {
             CloseCause::SelfTrade => "self-trade",
             CloseCause::WouldTake => "would have taken",
             CloseCause::Delisted => "market delisted",
+            CloseCause::Contended => "it depended on a fill that did not settle",
         })
     }
 }

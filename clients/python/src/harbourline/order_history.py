@@ -290,7 +290,9 @@ class OrderHistory:
             orders = self._legs(id, action, client_id)
         elif isinstance(action, Place | Take):
             lots = receipt.offer.lots if receipt.offer else self._lots_escrowed(action, receipt)
-            counted = action.limit.lots - lots if receipt.amount else await self._counted(id)
+            counted = action.limit.lots - lots
+            if not receipt.amount or (counted and life.listed and life.is_answered_for_good):
+                counted = await self._counted(id)
             order = self._order(id, action.limit, counted)
             orders = [views.with_options(order, action, client_id)]
         else:
@@ -342,7 +344,7 @@ class OrderHistory:
         return bisect_left(range(min(limit.lots, 2**63 - 1)), receipt.amount, key=escrow)
 
     async def _counted(self, id: Id) -> int:
-        """A replacement that was not placed escrows nothing, so only its Effects record tells."""
+        """Only the answer tells, if a replacement was not placed or counted a fill that failed."""
         if not (listed := self._lives[id].listed):
             return 0
 

@@ -63,6 +63,11 @@ class ByDelisting:
     pass
 
 
+@struct
+class ByContention:
+    pass
+
+
 Cause = (
     ByCancel
     | ByCancelAll
@@ -72,6 +77,7 @@ Cause = (
     | BySelfTrade
     | ByPostOnly
     | ByDelisting
+    | ByContention
     | Opaque
 )
 

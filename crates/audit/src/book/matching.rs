@@ -22,7 +22,7 @@ pub struct Matching {
     taker: Option<Offer>,
     /// What has been ruled, until that is taken away.
     pub rulings: Vec<(Offer, Ruling)>,
-    /// The asks that have been set aside, until their holds are cut.
+    /// The offers that have been set aside, until their holds are cut.
     pub passed: Vec<ActionId>,
 }
 
@@ -95,7 +95,10 @@ impl Matching {
     fn bar(&self, order: &Offer) -> Option<Reason> {
         match order.order.tif {
             _ if self.has_expired(order) => Some(Reason::Expired),
-            TimeInForce::PostOnly => self.offers.within(order).next().map(|_| Reason::WouldTake),
+            TimeInForce::PostOnly => match self.offers.within(order).next() {
+                Some(_) if self.down.is_none() => Some(Reason::WouldTake),
+                _ => self.rests_too_far(order).then_some(Reason::Contended),
+            },
             _ if self.down.is_some() => self.down.filter(|_| !order.may_rest()),
             TimeInForce::Fok if self.goes_too_far(order) => Some(Reason::Contended),
             TimeInForce::Fok => self.bar_to_whole(&self.plan(order)),
@@ -104,10 +107,24 @@ impl Matching {
         }
     }
 
+    fn rests_too_far(&self, order: &Offer) -> bool {
+        let rests = order.may_rest() && order.unpicked() > 0;
+        rests && self.down.is_none() && self.offers.is_too_far(order, order.price())
+    }
+
+    /// Whether an offer that it may end is in an order's way.
+    pub fn is_self_trade(&self, order: &Offer) -> bool {
+        let plan = self.plan(order);
+        plan.own.len() > usize::from(plan.is_blocked)
+    }
+
     fn goes_too_far(&self, order: &Offer) -> bool {
         let plan = self.plan(order);
         let met = plan.takes.len() + plan.own.len() + usize::from(plan.is_cut_short);
-        self.offers.within(order).take(met).any(|offer| self.offers.is_too_far(order, offer))
+        self.offers
+            .within(order)
+            .take(met)
+            .any(|offer| self.offers.is_too_far(order, offer.price()))
     }
 
     pub fn bar_to_whole(&self, plan: &Plan) -> Option<Reason> {
@@ -134,7 +151,7 @@ impl Matching {
     pub fn reduce(&mut self, id: &ActionId, size: Lots, number: u64) {
         let Some(&offer) = self.offers.get(id) else { return };
         let lots = size.saturating_sub(offer.counted).min(offer.order.limit.lots);
-        if size <= offer.counted.saturating_add(offer.picked) {
+        if size <= offer.counted.saturating_add(offer.picked) && lots < offer.order.limit.lots {
             self.end(id, Ending::Entry(number));
         } else {
             self.rulings.push((offer, Ruling::Sized { lots, counted: offer.counted }));
@@ -158,7 +175,11 @@ impl Matching {
     }
 
     pub fn replace(&mut self, edit: &Replacing, new: Offer) {
-        let sized = self.sized(edit, new);
+        let is_unsure = |old: &Offer| old.tied > 0 || old.unsettled > 0 && self.down.is_some();
+        let is_unsure = edit.counts_picks && self.offers.get(&edit.old).is_some_and(is_unsure);
+        let sized = self
+            .sized(edit, new)
+            .and_then(|new| if is_unsure { Err(Reason::InDoubt) } else { Ok(new) });
         if self.offers.get(&edit.old).is_some_and(|old| old.is_owners(&new)) {
             self.end(&edit.old, Ending::Entry(new.number));
         }
@@ -203,20 +224,23 @@ impl Matching {
             let next = self.offers.within(&taker).next().filter(|_| can_take).copied();
             let ruling = match next {
                 _ if self.has_expired(&taker) => Ruling::Ended(Ending::Closed(CloseCause::Expired)),
-                Some(offer) if self.offers.is_too_far(&taker, &offer) => {
+                Some(offer) if self.offers.is_too_far(&taker, offer.price()) => {
                     Ruling::Ended(refused(Reason::Contended))
                 }
                 Some(maker) if !taker.is_owners(&maker) => return,
                 Some(own) if may_end(&taker, &own) => {
-                    self.displace(&taker, &own);
+                    self.pass(&taker, &own);
                     continue;
                 }
                 Some(_) => Ruling::Ended(Ending::Closed(CloseCause::SelfTrade)),
+                None if self.rests_too_far(&taker) => Ruling::Ended(refused(Reason::Contended)),
                 None if taker.may_rest() => Ruling::Rests,
                 None => Ruling::Ended(Ending::Ran),
             };
             if ruling == Ruling::Rests {
-                self.offers.rest(taker);
+                let is_untried = self.down.is_some();
+                let since = if is_untried { taker.order.date.min(self.now) } else { self.now };
+                self.offers.rest(Offer { since, is_untried, ..taker });
                 self.offers.change(&taker.id(), |_| ());
             }
             self.rulings.push((taker, ruling));
@@ -224,46 +248,51 @@ impl Matching {
         }
     }
 
-    fn displace(&mut self, taker: &Offer, own: &Offer) {
-        if taker.side() == Side::Buy && !taker.may_rest() {
-            self.offers.change(&own.id(), |ask| (ask.is_aside, ask.was_passed) = (true, true));
-            self.passed.push(own.id());
-            return self.rulings.push((*taker, Ruling::Passed(own.id())));
-        }
-        self.end(&own.id(), Ending::Closed(CloseCause::SelfTrade));
-        self.rulings.push((*taker, Ruling::Displaced(own.id())));
+    /// D8.
+    fn pass(&mut self, taker: &Offer, own: &Offer) {
+        self.offers.change(&own.id(), |own| (own.is_aside, own.was_passed) = (true, true));
+        self.passed.push(own.id());
+        self.rulings.extend([(*own, Ruling::Aside), (*taker, Ruling::Passed(own.id()))]);
     }
 
     pub fn running(&self) -> Option<ActionId> {
         self.taker.map(|taker| taker.id())
     }
 
-    /// The newer and the older of the best offers, if they cross and must trade. It first ends those
-    /// that cannot (D16).
-    pub fn cross(&mut self) -> Option<[Offer; 2]> {
-        while self.down.is_none() && self.taker.is_none() {
-            let (bid, ask) = (*self.offers.best(Side::Buy)?, *self.offers.best(Side::Sell)?);
-            let [newer, older] = if bid.rank > ask.rank { [bid, ask] } else { [ask, bid] };
-            if !bid.crosses(&ask) {
-                break;
-            } else if newer.order.tif == TimeInForce::PostOnly {
-                self.end(&newer.id(), Ending::Closed(CloseCause::WouldTake));
-            } else if !newer.is_owners(&older) {
-                return Some([newer, older]);
-            } else if may_end(&newer, &older) {
-                self.displace(&newer, &older);
-            } else {
-                self.end(&newer.id(), Ending::Closed(CloseCause::SelfTrade));
-            }
+    /// The later and the earlier of the best offers, if they cross (D16).
+    fn cross(&self) -> Option<[Offer; 2]> {
+        let (bid, ask) = (*self.offers.best(Side::Buy)?, *self.offers.best(Side::Sell)?);
+        let pair =
+            if (bid.since, bid.rank) > (ask.since, ask.rank) { [bid, ask] } else { [ask, bid] };
+        bid.crosses(&ask).then_some(pair)
+    }
+
+    pub fn must_uncross(&self) -> bool {
+        self.down.is_none() && (self.cross().is_some() || self.offers.has_parked())
+    }
+
+    /// Takes a step that makes no pick, if the next is such a one.
+    pub fn uncross(&mut self) {
+        let Some([later, earlier]) = self.cross() else { return self.offers.unpark() };
+        if later.is_untried {
+            self.offers.park(&later);
+        } else if later.order.tif == TimeInForce::PostOnly {
+            self.end(&later.id(), Ending::Closed(CloseCause::WouldTake));
+        } else if later.is_owners(&earlier) && may_end(&later, &earlier) {
+            self.pass(&later, &earlier);
+        } else if later.is_owners(&earlier) {
+            self.end(&later.id(), Ending::Closed(CloseCause::SelfTrade));
         }
-        None
     }
 
     /// Makes the next pick, and gives its taker and its maker with it.
     pub fn pick(&mut self) -> Option<([Offer; 2], Pick)> {
         let [taker, maker] = match self.taker {
             Some(taker) => [taker, *self.offers.within(&taker).next()?],
-            None => self.cross()?,
+            None => self.cross().filter(|[later, earlier]| {
+                let may_take = !later.is_untried && later.order.tif != TimeInForce::PostOnly;
+                self.down.is_none() && may_take && !later.is_owners(earlier)
+            })?,
         };
         let lots = taker.free().min(maker.free());
         for id in [taker.id(), maker.id()] {

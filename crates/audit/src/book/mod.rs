@@ -25,7 +25,7 @@ use std::collections::VecDeque;
 use sweeps::Sweeps;
 use waits::{Waiter, Waits};
 
-/// What an end must wait for (D10).
+/// What an end must wait for (D10). A self-trade waits for that delay too (D8).
 #[derive(Clone, Copy, Default)]
 pub struct Wait {
     pub delayed_until: Millis,
@@ -48,6 +48,7 @@ pub struct Bid {
     /// That of the entry which placed it.
     pub number: u64,
     pub may_rest: bool,
+    pub has_picks: bool,
     pub expires_at: Option<Millis>,
 }
 
@@ -57,6 +58,7 @@ impl From<&Offer> for Bid {
             id: offer.id(),
             number: offer.number,
             may_rest: offer.may_rest(),
+            has_picks: offer.picked > 0,
             expires_at: offer.order.expires_at,
         }
     }
@@ -72,8 +74,6 @@ pub struct Book {
     entering: Option<Waiter>,
     /// The last question that the sender has answered.
     pub heard: u64,
-    /// Whether that answer has brought the market up. The book then uncrosses before it sees the fence pass.
-    has_come_up: bool,
     /// The last entry to take effect. It does so again for each further fill.
     last: Option<Ticket>,
     pub open: Map<FillId, Bound>,
@@ -83,52 +83,73 @@ pub struct Book {
 
 impl Book {
     pub fn begin_commit(&mut self, now: Millis) {
-        self.has_come_up = false;
         self.matching.expire(now);
     }
 
-    /// Follows a keeper through all that it does with no move: it ends the offers that cross and cannot
-    /// trade, and has an entry wait that has not taken effect. It stops where a move is due.
+    /// Has the newest entry wait, if it has not taken effect and nothing is due before it.
     pub fn come_to_rest(&mut self) -> Check {
         if !self.is_busy()
             && let Some(waiter) = self.entering.take()
         {
-            self.wait(waiter)?;
+            self.wait(waiter, false)?;
         }
         Ok(())
     }
 
-    fn wait(&mut self, waiter: Waiter) -> Check {
-        let may_wait = self.may_wait(&waiter, self.matching.now);
-        require!(may_wait, Priority, "{:?} waits for nothing", waiter.entry);
+    /// An edit always holds what it would take, and a plain order only while it waits for a sweep.
+    fn wait(&mut self, waiter: Waiter, holds: bool) -> Check {
+        self.cut_holds_of_passed();
+        let (now, Waiter { entry, wait, .. }) = (self.matching.now, &waiter);
+        let is_plain = matches!(entry, Entry::Place { .. });
+        let is_self_trade = |order: Offer| self.matching.is_self_trade(&order);
+        let is_delayed =
+            now < wait.delayed_until && (!is_plain || waiter.order().is_some_and(is_self_trade));
+        require!(
+            is_delayed || self.may_wait(&waiter, now),
+            Priority,
+            "{entry:?} waits for nothing"
+        );
+        let is_tied = |order: Offer| self.sweeps.are_in_the_way(&order, now);
+        let may_hold = !is_plain || waiter.order().is_some_and(is_tied);
+        require!(may_hold || !holds, Priority, "{entry:?} holds offers for nothing");
         match waiter.entry {
-            Entry::Sweep(sweep) => self.sweeps.push(waiter.ticket, *sweep),
-            _ => self.waits.push(waiter, &mut self.matching),
+            Entry::Sweep(sweep) => {
+                self.sweeps.push(waiter.ticket, *sweep, waiter.wait.delayed_until)
+            }
+            _ => self.waits.push(waiter, holds || !is_plain, &mut self.matching),
         }
         Ok(())
     }
 
-    /// The newest entry waits, if this is its order.
-    pub fn note_wait(&mut self, id: ActionId) -> Check {
-        let is_its = |newest: &mut Waiter| newest.order().is_some_and(|order| order.id() == id);
-        let Some(waiter) = self.entering.take_if(is_its) else { return Ok(()) };
-        require!(!self.is_busy(), Priority, "{:?} passes what is due before it", waiter.entry);
-        self.wait(waiter)
+    /// The newest entry waits, or a waiter's turn has come and it must wait once more.
+    pub fn note_wait(&mut self, ticket: Ticket, holds: bool) -> Check {
+        if let Some(waiter) = self.entering.take_if(|newest| newest.ticket == ticket) {
+            require!(!self.is_busy(), Priority, "{:?} passes what is due before it", waiter.entry);
+            return self.wait(waiter, holds);
+        }
+        self.cut_holds_of_passed();
+        let waiter = self.waits.take(ticket, &mut self.matching);
+        self.wait(
+            waiter.ok_or_else(|| fault!(Priority, "{ticket:?} waits, but has not come"))?,
+            holds,
+        )
     }
 
-    /// A waiter's turn has come, but it must wait once more.
-    pub fn hold_anew(&mut self, ticket: Ticket) -> Check {
-        let waiter = self.waits.take(ticket, &mut self.matching);
-        self.wait(waiter.ok_or_else(|| fault!(Priority, "{ticket:?} holds, but does not wait"))?)
+    fn cut_holds_of_passed(&mut self) {
+        for offer in std::mem::take(&mut self.matching.passed) {
+            self.waits.cut_holds(offer, &mut self.matching);
+        }
     }
 
     /// Whether the keeper has something to do before it looks at a new entry. It may be late to see the time,
     /// and so that an offer which a sweep has picked has expired.
-    fn is_busy(&mut self) -> bool {
-        let is_overdue = |oldest: &Waiter| self.sweeps.is_empty() && !self.may_wait(oldest, 0);
+    fn is_busy(&self) -> bool {
+        let is_overdue = |oldest: &Waiter| {
+            self.sweeps.is_empty() && oldest.wait.delayed_until == 0 && !self.may_wait(oldest, 0)
+        };
         self.matching.running().is_some()
             || self.waits.oldest().is_some_and(is_overdue)
-            || self.matching.cross().is_some()
+            || self.matching.must_uncross()
     }
 
     pub fn has(&self, order: &ActionId) -> bool {
@@ -146,7 +167,7 @@ impl Book {
     }
 
     pub fn set_down(&mut self, why: Option<Reason>) {
-        (self.matching.down, self.has_come_up) = (why, why.is_none());
+        self.matching.down = why;
         self.matching.go_on();
     }
 
@@ -157,7 +178,7 @@ impl Book {
         Ok(())
     }
 
-    /// Whether anything holds up an entry at `time`: its own wait, a sweep, or another entry (D10, D15).
+    /// Whether anything holds up an entry at `time`: its fence, a sweep, or another entry (D10, D15).
     fn may_wait(&self, waiter: &Waiter, time: Millis) -> bool {
         let Waiter { entry, arrival, wait, .. } = waiter;
         let has_sweeps = !self.sweeps.is_empty();
@@ -165,10 +186,11 @@ impl Book {
             |id: &ActionId| has_sweeps || self.waits.is_needed_by_another(*id, *arrival);
         let is_hindered = |order: Offer| {
             self.sweeps.are_in_the_way(&order, time)
+                || self.matching.offers.is_too_far(&order, order.price())
+                || order.order.named.as_ref().is_some_and(is_needed)
                 || self.matching.plan(&order).own.iter().any(is_needed)
         };
-        time < wait.delayed_until
-            || wait.fence.is_some_and(|(question, _)| self.heard < question)
+        wait.fence.is_some_and(|(question, _)| self.heard < question)
             || target_of(entry).is_some_and(|id| self.matching.is_aside(&id))
             || match entry {
                 Entry::Place { .. } => waiter.order().is_some_and(is_hindered),
@@ -178,7 +200,7 @@ impl Book {
                         .matching
                         .offers
                         .of_owner(stop.owner, waiter.ticket.side)
-                        .any(|ask| ask.is_aside) =>
+                        .any(|offer| offer.is_aside) =>
                 {
                     true
                 }
@@ -194,13 +216,6 @@ impl Book {
             require!(!self.is_busy(), Priority, "{:?} passes what is due before it", waiter.entry);
             return self.take_effect(waiter);
         }
-        let is_fenced = |waiter: &Waiter| {
-            waiter.wait.fence.is_some_and(|(_, lapses)| self.matching.now < lapses)
-        };
-        if self.has_come_up && self.waits.get(ticket).is_some_and(is_fenced) {
-            self.has_come_up = false;
-            self.matching.cross();
-        }
         match self.waits.take(ticket, &mut self.matching) {
             Some(waiter) => self.take_effect(waiter),
             None if self.sweeps.release(ticket) => {
@@ -213,9 +228,7 @@ impl Book {
     }
 
     fn take_effect(&mut self, waiter: Waiter) -> Check {
-        for ask in std::mem::take(&mut self.matching.passed) {
-            self.waits.cut_holds(ask, &mut self.matching);
-        }
+        self.cut_holds_of_passed();
         self.check_turn(&waiter)?;
         let (Ticket { side, number }, book) = (waiter.ticket, &mut self.matching);
         self.last = Some(waiter.ticket);
@@ -243,15 +256,15 @@ impl Book {
                 book.disown((owner, key), side, waiter.arrival)
             }
             (Entry::Displace { offer, .. }, _) => {
-                if book.offers.get(offer).is_some_and(|ask| ask.was_passed) {
+                if book.offers.get(offer).is_some_and(|offer| offer.was_passed) {
                     book.end(offer, Ending::Closed(CloseCause::SelfTrade));
                 }
             }
             (Entry::Restore { offer, .. }, _) => {
-                book.offers.change(offer, |ask| ask.is_aside = false)
+                book.offers.change(offer, |offer| offer.is_aside = false)
             }
             (Entry::Sweep(sweep), _) => {
-                self.sweeps.push(waiter.ticket, (**sweep).clone());
+                self.sweeps.push(waiter.ticket, (**sweep).clone(), waiter.wait.delayed_until);
                 self.sweeps.release(waiter.ticket);
             }
             (Entry::Place { .. } | Entry::Replace(_), None) => unreachable!("these have an order"),
@@ -259,18 +272,29 @@ impl Book {
         Ok(())
     }
 
-    /// D10.
-    fn check_turn(&self, Waiter { entry, arrival, wait, .. }: &Waiter) -> Check {
+    /// D8, D10.
+    fn check_turn(&self, waiter @ Waiter { entry, arrival, wait, .. }: &Waiter) -> Check {
         if let Some(taker) = self.matching.running() {
             return Err(fault!(Priority, "an entry takes effect while {taker} has more to take"));
         }
         let now = self.matching.now;
-        require!(now >= wait.delayed_until, Priority, "{entry:?} comes before its delay is over");
+        let is_self_trade = |order: Offer| self.matching.is_self_trade(&order);
+        let is_early = now < wait.delayed_until
+            && (entry.is_end() || waiter.order().is_some_and(is_self_trade));
+        require!(!is_early, Priority, "{entry:?} comes before its delay is over");
         let is_fenced = |(question, lapses)| self.heard < question && now < lapses;
         require!(!wait.fence.is_some_and(is_fenced), Priority, "{entry:?} comes before its fence");
         let is_needed = |id: &ActionId| self.has(id) && self.waits.is_needed(*id, *arrival);
         let passes = target_of(entry).as_ref().is_some_and(is_needed);
         require!(!passes, Priority, "{entry:?} passes an earlier entry that needs its offer");
+        Ok(())
+    }
+
+    pub fn uncross(&mut self) -> Check {
+        self.cut_holds_of_passed();
+        let is_due = self.matching.running().is_none() && self.matching.must_uncross();
+        require!(is_due, Priority, "the book is uncrossed out of turn");
+        self.matching.uncross();
         Ok(())
     }
 

@@ -24,11 +24,17 @@ pub struct Offer {
     pub number: u64,
     /// Counts the book's orders as they come to rest.
     pub rank: u64,
+    /// The time of that, or its date if the book was down (D16).
+    pub since: Millis,
     /// Whether the key that signed it has been revoked since.
     pub is_disowned: bool,
-    /// Whether a bid of its owner's has set it aside, now and ever (D8).
+    /// Whether an order of its owner's has set it aside, now and ever (D8).
     pub is_aside: bool,
     pub was_passed: bool,
+    /// Whether it came to rest while the book was down and has yet to cross, and whether it waits for its
+    /// turn to take (D16).
+    pub is_untried: bool,
+    pub is_parked: bool,
     /// The part of `unsettled` that sweeps have picked.
     pub tied: Lots,
 }
@@ -36,7 +42,7 @@ pub struct Offer {
 impl Offer {
     pub fn new(order: Placing, arrival: u64, number: u64) -> Offer {
         let (picked, unsettled, held, rank, is_disowned) = Default::default();
-        let (is_aside, was_passed, tied) = Default::default();
+        let (is_aside, was_passed, is_untried, is_parked, tied) = Default::default();
         let counted = order.counted;
         Offer {
             order,
@@ -47,9 +53,12 @@ impl Offer {
             arrival,
             number,
             rank,
+            since: order.date,
             is_disowned,
             is_aside,
             was_passed,
+            is_untried,
+            is_parked,
             tied,
         }
     }
@@ -89,7 +98,7 @@ impl Offer {
     }
 
     pub fn free(&self) -> Lots {
-        self.listed().saturating_sub(self.held)
+        if self.is_parked { 0 } else { self.listed().saturating_sub(self.held) }
     }
 
     pub fn is_owners(&self, other: &Offer) -> bool {
@@ -111,10 +120,12 @@ impl Offer {
 pub struct Offers {
     all: Map<ActionId, Offer>,
     queues: [BTreeMap<(Ticks, u64), ActionId>; 2],
-    /// Those that sweeps have picked.
-    ties: [BTreeMap<(Ticks, u64), Ticks>; 2],
+    /// Those that sweeps have picked, or that waiting orders hold.
+    hidden: [BTreeMap<(Ticks, u64), Ticks>; 2],
     by_owner: Map<(Account, Side), BTreeMap<u64, ActionId>>,
     expiries: BTreeSet<(Millis, ActionId)>,
+    /// By their turns.
+    parked: BTreeMap<(Millis, u64), ActionId>,
     ranks: u64,
 }
 
@@ -139,7 +150,8 @@ impl Offers {
     pub fn remove(&mut self, id: &ActionId) -> Option<Offer> {
         let offer = self.all.remove(id)?;
         self.queues[offer.side() as usize].remove(&offer.place());
-        self.ties[offer.side() as usize].remove(&offer.place());
+        self.hidden[offer.side() as usize].remove(&offer.place());
+        self.parked.remove(&(offer.since, offer.rank));
         let key = (offer.order.party.owner, offer.side());
         let own = self.by_owner.get_mut(&key).expect("each offer is listed");
         own.remove(&offer.rank);
@@ -161,13 +173,29 @@ impl Offers {
             0 => queue.remove(&offer.place()),
             _ => queue.insert(offer.place(), *id),
         };
-        let ties = &mut self.ties[offer.side() as usize];
-        match offer.tied {
-            0 => ties.remove(&offer.place()),
-            _ => ties.insert(offer.place(), offer.price()),
+        let hidden = &mut self.hidden[offer.side() as usize];
+        match offer.tied + offer.held {
+            0 => hidden.remove(&offer.place()),
+            _ => hidden.insert(offer.place(), offer.price()),
         };
         if offer.unpicked() == 0 && offer.unsettled == 0 {
             self.remove(id);
+        }
+    }
+
+    pub fn park(&mut self, offer: &Offer) {
+        self.parked.insert((offer.since, offer.rank), offer.id());
+        self.change(&offer.id(), |offer| (offer.is_untried, offer.is_parked) = (false, true));
+    }
+
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
+    /// Puts back the earliest.
+    pub fn unpark(&mut self) {
+        if let Some((_, id)) = self.parked.pop_first() {
+            self.change(&id, |offer| offer.is_parked = false);
         }
     }
 
@@ -175,14 +203,11 @@ impl Offers {
         self.queues[side as usize].values().next().map(|id| &self.all[id])
     }
 
-    /// Whether `taker` must trade at once, and `offer` is far worse than one that a sweep has picked (D15).
-    pub fn is_too_far(&self, taker: &Offer, offer: &Offer) -> bool {
-        let best = self.ties[offer.side() as usize].first_key_value();
-        !taker.may_rest()
-            && taker.order.named.is_none()
-            && best.is_some_and(|(place, tied)| {
-                *place < offer.place() && is_far_from(*tied, offer.price())
-            })
+    /// Whether `price` is far worse for `taker` than that of an offer which is tied or held (D12, D15).
+    pub fn is_too_far(&self, taker: &Offer, price: Ticks) -> bool {
+        let best = self.hidden[taker.side().opposite() as usize].values().next();
+        let is_far = |best: &Ticks| taker.side().accepts(price, *best) && is_far_from(*best, price);
+        taker.order.named.is_none() && best.is_some_and(is_far)
     }
 
     /// The offers with free lots that `taker` may trade with, best first.

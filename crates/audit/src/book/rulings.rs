@@ -32,7 +32,9 @@ fn agree(due: Ruling, told: Ruling) -> bool {
     let (Ruling::Ended(due), Ruling::Ended(told)) = (due, told) else { return due == told };
     // An end may reach an expired offer before its close does.
     let overtakes = due == Ending::Closed(CloseCause::Expired) && matches!(told, Ending::Entry(_));
-    due == told || overtakes || reason(due).is_some() && reason(due) == reason(told)
+    let is_held = due == Ending::Refused(Reason::NotEnoughOffered)
+        && told == Ending::Refused(Reason::Contended);
+    due == told || overtakes || is_held || reason(due).is_some() && reason(due) == reason(told)
 }
 
 impl Untold {

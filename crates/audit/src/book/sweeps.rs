@@ -18,6 +18,8 @@ pub struct Attempt {
     own_offers: Vec<ActionId>,
     /// Until when an order may wait for those picks.
     awaited_until: Millis,
+    /// Before this it may pass no offer of its owner's (D8).
+    delayed_until: Millis,
 }
 
 #[derive(Default)]
@@ -29,18 +31,18 @@ fn as_order(sweep: &Sweeping, leg: &SweepingLeg, named: Option<ActionId>) -> Off
     let (limit, tif) = (Limit { market, side, price: leg.price, lots: leg.lots }, TimeInForce::Fok);
     let serial = Serial::default();
     Offer::new(
-        Placing { party, signer, serial, limit, tif, named, counted: 0, expires_at: None },
+        Placing { party, signer, serial, limit, tif, named, counted: 0, expires_at: None, date: 0 },
         0,
         0,
     )
 }
 
 impl Sweeps {
-    pub fn push(&mut self, ticket: Ticket, sweep: Sweeping) {
+    pub fn push(&mut self, ticket: Ticket, sweep: Sweeping, delayed_until: Millis) {
         let (picks, own_offers) = Default::default();
         self.0.insert(
             ticket,
-            Attempt { sweep, is_waiting: true, picks, own_offers, awaited_until: 0 },
+            Attempt { sweep, is_waiting: true, picks, own_offers, awaited_until: 0, delayed_until },
         );
     }
 
@@ -72,7 +74,7 @@ impl Sweeps {
     ) -> Check {
         let is_fresh = |attempt: &&Attempt| !attempt.is_waiting && attempt.picks.is_empty();
         let attempt = self.0.get(&ticket).filter(is_fresh).filter(|_| book.down.is_none());
-        let Attempt { sweep, .. } =
+        let Attempt { sweep, delayed_until, .. } =
             attempt.ok_or_else(|| fault!(Priority, "no sweep may pick now"))?;
         let worst = Vec::from_iter(sweep.legs.iter().map(|leg| take_leg(sweep, leg, &picks, book)));
         let is_for_a_leg = |(at, _): &(u16, _)| sweep.legs.iter().any(|leg| leg.position == *at);
@@ -86,6 +88,8 @@ impl Sweeps {
         }
         let are_its_own = passed == own_offers.iter().copied().collect();
         require!(are_its_own, Priority, "{} has passed {passed:?} of its owner's", sweep.fill);
+        let is_early = !passed.is_empty() && book.now < *delayed_until;
+        require!(!is_early, Priority, "{} ends offers before its delay is over", sweep.fill);
         let awaited_until = book.now.saturating_add(sweep.awaited_ms);
         let attempt = self.0.get_mut(&ticket).expect("it was just there");
         (attempt.picks, attempt.own_offers, attempt.awaited_until) =
@@ -123,7 +127,8 @@ fn take_leg(
     let (mut left, mut worst) = (leg.lots, None::<Offer>);
     for (_, Pick { maker, price, lots }) in picks.iter().filter(|(at, _)| *at == leg.position) {
         let may_take = |offer: &&Offer| {
-            (1..=left.min(offer.free())).contains(lots)
+            // A sweep may also take an offer that is aside (D8).
+            (1..=left.min(offer.unpicked().saturating_sub(offer.held))).contains(lots)
                 && offer.price() == *price
                 && order.crosses(offer)
                 && !order.is_owners(offer)

@@ -65,8 +65,8 @@ pub struct Waits {
 }
 
 impl Waits {
-    /// Has it hold the offers that it would take now.
-    pub fn push(&mut self, waiter: Waiter, book: &mut Matching) {
+    /// It wants the offers that it would take now, and may also hold them.
+    pub fn push(&mut self, waiter: Waiter, holds: bool, book: &mut Matching) {
         let can_take = |order: &Offer| {
             order.order.tif != TimeInForce::PostOnly
                 && book.down.is_none()
@@ -74,8 +74,9 @@ impl Waits {
                 && !self.follows_stop(&waiter, order)
         };
         let order = self.as_it_would_run(&waiter, book).filter(can_take);
-        let holds = order.map(|order| book.plan(&order).takes).unwrap_or_default();
-        for &(id, lots) in &holds {
+        let takes = order.map(|order| book.plan(&order).takes).unwrap_or_default();
+        for &(id, lots) in &takes {
+            let lots = if holds { lots } else { 0 };
             book.offers.change(&id, |offer| offer.held += lots);
             self.needs.insert((id, waiter.arrival), Need::Holds(lots));
         }
@@ -83,7 +84,7 @@ impl Waits {
         self.stops.extend(matches!(waiter.entry, Entry::Stop(_)).then_some(waiter.arrival));
         self.arrivals.insert(waiter.ticket, waiter.arrival);
         self.by_arrival
-            .insert(waiter.arrival, (waiter, holds.into_iter().map(|it| it.0).collect()));
+            .insert(waiter.arrival, (waiter, takes.into_iter().map(|it| it.0).collect()));
     }
 
     /// Whether it is a replacement that an earlier stop of its owner's may leave with nothing to replace.
@@ -131,10 +132,6 @@ impl Waits {
                 }
             }
         });
-    }
-
-    pub fn get(&self, ticket: Ticket) -> Option<&Waiter> {
-        self.by_arrival.get(self.arrivals.get(&ticket)?).map(|(waiter, _)| waiter)
     }
 
     pub fn oldest(&self) -> Option<&Waiter> {

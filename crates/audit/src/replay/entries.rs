@@ -66,7 +66,8 @@ impl Signing {
         let delegate = signed.delegate.filter(|_| signed.rules.has(Rule::SignedClaims));
         let stamp = signed.stamp.filter(|_| signed.rules.has(Rule::CitedHeights));
         let (signer, serial) = (KeyMark::of_signer(&party.owner, delegate), Serial::of(stamp));
-        let order = Placing { party, signer, serial, limit, tif, expires_at, named, counted: 0 };
+        let order =
+            Placing { party, signer, serial, limit, tif, expires_at, named, counted: 0, date: 0 };
         let counts = signed.stamp.is_some() && !signed.full_size;
         Some(Signing { order, replaces: old.map(|old| (old, counts)) })
     }
@@ -99,7 +100,10 @@ impl Replay {
     /// An order has its receipt.
     pub(super) fn expect_entry(&mut self, signing: Signing) -> Option<Edit> {
         if signing.is_edit() {
-            return self.unentered.numbers.remove(&signing.order.party.order);
+            // Its book may have refused it, and then it is entered once more, by itself (D12).
+            let id = signing.order.party.order;
+            self.unentered.edits.insert(id, signing);
+            return self.unentered.numbers.remove(&id);
         }
         self.unentered.new.entry(signing.order.limit.market).or_default().push_back(signing);
         None
@@ -118,6 +122,7 @@ impl Replay {
             tif: offer.tif,
             expires_at: Some(offer.expires_at).filter(|time| *time != Millis::MAX),
             named: None,
+            date: 0,
         };
         let signing = Signing { order, replaces: None };
         if offer.is_reserved() {
@@ -193,6 +198,7 @@ impl Replay {
     fn may_end(&self, order: &Order) -> bool {
         !order.rests()
             || order.still_gives_way()
+            || self.may_be_short(order)
             || self.may_be_dead(order)
             || self.actions.is_taking_back(order.origin.id, &order.owner)
             || self.genesis.market_state(order.parts[0].limit.market) == MarketState::Delisted
@@ -238,7 +244,7 @@ impl Replay {
             && (counted == 0 || escrowed.map_or(signed.is_edit(), has_counted));
         let limit = Limit { lots, ..signed.order.limit };
         let is_signed = is_sized
-            && *entered == Placing { limit, counted, ..signed.order }
+            && *entered == Placing { limit, counted, date: entered.date, ..signed.order }
             && replaces.is_none_or(|_| replaces == signed.replaces);
         require!(is_signed, Signed, "{id} is entered otherwise than as signed");
         self.unentered

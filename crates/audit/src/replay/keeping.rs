@@ -101,7 +101,9 @@ impl Replay {
 
     pub(super) fn replied(&mut self, to: GroupId, replies: Replies) -> Check {
         for reply in &replies.replies {
-            if let Reply::Picked(fill, picks) = reply {
+            if let Reply::Picked(fill, picks) = reply
+                && !picks.picks.is_empty()
+            {
                 let said = (self.at, picks.clone());
                 let earlier = self.keeping.commit.picks.insert((*fill, picks.market), said);
                 require!(earlier.is_none(), Priority, "fill {fill} is given picks twice");
@@ -166,8 +168,8 @@ impl Replay {
         if !matches!(
             next,
             Move::Released(_)
-                | Move::Waits(_)
-                | Move::Holds(_)
+                | Move::Waits { .. }
+                | Move::Uncrosses
                 | Move::Bound { .. }
                 | Move::Swept { .. }
         ) {
@@ -222,9 +224,9 @@ impl Replay {
                 kept.heard = kept.heard.max(question);
             }
             Move::Down(reason) => book.set_down(Some(reason)),
+            Move::Uncrosses => book.uncross()?,
             Move::Up => book.set_down(None),
-            Move::Waits(order) => book.note_wait(order)?,
-            Move::Holds(ticket) => book.hold_anew(ticket)?,
+            Move::Waits { ticket, holds } => book.note_wait(ticket, holds)?,
             Move::Swept { picks, own_offers } => book.sweep(picks, own_offers)?,
             Move::SweepEnded { ticket, has_settled } => {
                 let Attempt { sweep, picks, .. } = book.end_sweep(ticket, has_settled)?;
@@ -249,18 +251,15 @@ impl Replay {
         Ok(())
     }
 
-    /// D10, D17.
+    /// D8, D10, D17.
     fn wait_of(&mut self, (sender, book): (GroupId, &Book), ticket: Ticket, entry: &Entry) -> Wait {
-        if !entry.is_end() {
-            return Wait::default();
-        }
         let wait = self.genesis.cancel_wait(entry.market());
         let lapses = self.time.saturating_add(self.genesis.timings.longest_fence_ms());
         let question = self.keeping.senders.entry(sender).or_default().asked + 1;
         let is_delayed = wait.delay > 1 && !(ticket.side == Side::Buy && book.is_cut_off());
         Wait {
             delayed_until: if is_delayed { self.time.saturating_add(wait.delay) } else { 0 },
-            fence: (ticket.side == Side::Sell).then_some((question, lapses)),
+            fence: (ticket.side == Side::Sell && entry.is_end()).then_some((question, lapses)),
         }
     }
 
@@ -316,7 +315,10 @@ impl Replay {
         let untold = &mut self.keeping.senders.entry(sender).or_default().untold;
         for (bid, ruling) in book.take_rulings() {
             untold.push(bid.id, ruling);
-            if matches!(ruling, Ruling::Ended(Ending::Closed(_) | Ending::Refused(_)))
+            // A reduction that its sender has done alone may still end it (D18).
+            let is_overpicked = bid.has_picks && matches!(ruling, Ruling::Ended(Ending::Entry(_)));
+            if (is_overpicked
+                || matches!(ruling, Ruling::Ended(Ending::Closed(_) | Ending::Refused(_))))
                 && bid.may_rest
             {
                 self.evidence.kept.entry(sender).or_default().ruled_out.push(bid.number);

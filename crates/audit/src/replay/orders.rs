@@ -59,6 +59,10 @@ pub(super) struct Order {
     pub elder: Option<Option<Elder>>,
     pub origin: Origin,
     pub replaced: Option<Box<Replaced>>,
+    /// What the order that it replaced has traded in all, once that has closed (D12).
+    pub final_count: Option<Box<Replaced>>,
+    /// Whether its answer has counted less than its receipt.
+    pub is_short: bool,
     /// Whether it replaced an order under rules by which it can then no longer be refused.
     pub must_complete: bool,
     /// Of its trades so far, if it is an ioc.
@@ -101,6 +105,8 @@ pub(super) struct Orders {
     pub heard: Map<GroupId, Millis>,
     /// Orders that this commit has ended. Its later records may still name them.
     over: Vec<ActionId>,
+    /// The edit that counts each order which is still closing.
+    pub heirs: Map<ActionId, ActionId>,
     /// Those that this commit has answered as ended by a book, whose close must follow.
     unexplained: Vec<ActionId>,
 }
@@ -149,6 +155,8 @@ impl Order {
             elder: None,
             origin,
             replaced: None,
+            final_count: None,
+            is_short: false,
             must_complete: false,
             totals: None,
             owes_effects: false,
@@ -418,7 +426,8 @@ impl Replay {
         }
         let signing = Signing::of(Party { order: id, owner }, &signed);
         let edit = signing.filter(|_| self.has_one_book()).and_then(|it| self.expect_entry(it));
-        let replaced = self.replace(receipt, &mut signed)?;
+        let (replaced, final_count) = self.replace(receipt, &mut signed)?.unzip();
+        let final_count = final_count.flatten();
         let height = if self.rules.has(Rule::CitedHeights) { self.at.height } else { 0 };
         let (origin, cited) =
             (Origin { id, stamp: signed.stamp, height }, (signed.form, signed.seen));
@@ -441,6 +450,7 @@ impl Replay {
             signed.stamp.is_some() && replaced.is_some_and(|old| !old.was_untouched());
         require!(receipt.claiming || !order.owes_effects, TrueRecords, "{id} hides earlier fills");
         order.replaced = replaced.map(Box::new);
+        order.final_count = final_count.map(Box::new);
         order.must_complete = replaced.is_some() && self.rules.has(Rule::WholeAnswers);
         self.actions.client_ids.opened(&id, self.time);
         let rests = is_placed && matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
@@ -564,6 +574,7 @@ impl Replay {
             && match cause {
                 CloseCause::Expired => (self.time + 1..Millis::MAX).contains(&order.expires_at),
                 CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,
+                CloseCause::Contended => !self.may_be_short(order),
                 _ => cause == CloseCause::SelfTrade && !order.still_gives_way(),
             };
         let justified = match cause {
@@ -578,6 +589,7 @@ impl Replay {
                 self.genesis.market_state(order.parts[0].limit.market) == MarketState::Delisted
             }
             CloseCause::WouldTake => order.tif == TimeInForce::PostOnly,
+            CloseCause::Contended => self.has_one_book(),
             // The owner's other order is in another group's history.
             CloseCause::SelfTrade => true,
             // A book goes by what it has picked, and a sender that is alone ends the offer (D11, D18).
@@ -615,6 +627,10 @@ impl Replay {
         let (market, asked) =
             reduction.ok_or_else(|| fault!(Signed, "{id} is no reduction of {offer}"))?;
         let may_claim = self.rules.has(Rule::ReducedClaims);
+        if said.released > 0 {
+            // A sender that is alone does it before its book (D18).
+            self.note_withdrawn(&offer, self.time, None);
+        }
         self.change(offer, |order| {
             require!(
                 order.owner == owner && (order.rests() || has_one_book && order.open),
@@ -638,6 +654,7 @@ impl Replay {
     pub(super) fn closed(&mut self, closed: &Closed) -> Check {
         let Closed { order: id, owner, cause, filled, released, claims } = *closed;
         self.closing(id, &owner, cause)?;
+        self.pass_count(id);
         if let CloseCause::Cancel(cancel) = cause {
             let signed = self.actions.run(cancel, &owner, self.time)?;
             require!(self.actions.takes_back(&signed, id), Signed, "{cancel} is not this cancel");

@@ -27,12 +27,13 @@ impl Vacated {
 
 impl Replay {
     /// Takes off a new order's size what it must count, and gives the order that it replaced. One
-    /// that is not placed, and so escrows nothing, has no size left.
+    /// that is not placed, and so escrows nothing, has no size left. On one book it also gives what the
+    /// answer must count, if that is known by now.
     pub(super) fn replace(
         &mut self,
         receipt: &Escrowed,
         signed: &mut Signed,
-    ) -> Check<Option<Replaced>> {
+    ) -> Check<Option<(Replaced, Option<Replaced>)>> {
         let (id, waits) = (receipt.id, self.rules >= ENDINGS);
         let Action::Place(new @ harbourline_types::Order { replaces: Some(_), .. }) =
             &mut signed.action
@@ -46,7 +47,7 @@ impl Replay {
         let Vacated { market, earlier, filled, reserved } =
             self.orders.get(&order).map_or(vacated, Vacated::of);
         let counts = signed.stamp.is_some() && !signed.full_size && market == new.limit.market;
-        let counts_picks = !waits || self.has_one_book();
+        let counts_picks = !waits || self.has_one_book() && receipt.amount > 0;
         let mut counted =
             if counts { earlier + filled + reserved * Lots::from(counts_picks) } else { 0 };
         if let Some(offer) = receipt.offer.filter(|_| counts && self.has_one_book()) {
@@ -64,12 +65,55 @@ impl Replay {
             let left = new.limit.lots.checked_sub(counted).filter(|left| *left > 0);
             new.limit.lots = left.ok_or_else(|| fault!(NoOverfill, "{id} has no size left"))?;
         }
-        Ok(Some(Replaced { order, filled, reserved, counted }))
+        let told = Replaced { order, filled, reserved, counted };
+        if !self.has_one_book() || counted == 0 {
+            return Ok(Some((told, None)));
+        } else if self.orders.get(&order).is_some_and(|old| !old.is_over()) {
+            self.orders.heirs.insert(order, id);
+            return Ok(Some((told, None)));
+        }
+        Ok(Some((told, Some(Replaced { counted: earlier + filled, ..told }))))
+    }
+
+    /// What an order that is closing has traded, with those before it.
+    fn count_of(&self, order: ActionId) -> Option<Replaced> {
+        let Vacated { earlier, filled, reserved, .. } = Vacated::of(self.orders.get(&order)?);
+        Some(Replaced { order, filled, reserved, counted: earlier + filled })
+    }
+
+    pub(super) fn pass_count(&mut self, old: ActionId) {
+        if let Some(heir) = self.orders.heirs.remove(&old) {
+            let count = self.count_of(old).map(Box::new);
+            self.orders.note(&heir, |heir| heir.final_count = count);
+        }
+    }
+
+    /// Whether an edit has been placed by a count of picks that have not all traded (D12).
+    pub(super) fn may_be_short(&self, edit: &Order) -> bool {
+        edit.replaced.as_deref().is_some_and(|old| match &edit.final_count {
+            Some(count) => count.counted < old.counted || edit.is_short,
+            None => self.orders.heirs.contains_key(&old.order),
+        })
     }
 
     pub(super) fn effects(&mut self, effects: &Effects) -> Check {
         let id = effects.id;
+        // An edit that gives up on a fill in doubt counts what had traded when it did.
+        let old = effects.replaced.filter(|old| old.reserved > 0 && self.has_one_book());
+        let in_doubt = old.filter(|old| {
+            let most = self
+                .count_of(old.order)
+                .or(self.orders.get(&id).and_then(|it| it.final_count.as_deref().copied()));
+            most.is_some_and(|most| old.filled <= most.filled && old.counted <= most.counted)
+        });
         self.change(id, |order| {
+            if let Some(count) =
+                in_doubt.or(order.final_count.as_deref().copied()).filter(|_| order.counted() > 0)
+            {
+                order.is_short = count.counted < order.counted();
+                order.replaced = Some(count.into());
+                order.final_count = order.replaced.clone();
+            }
             let is_true = order.replaced.as_deref() == effects.replaced.as_ref();
             require!(is_true && order.owner == effects.owner, TrueRecords, "{id} did otherwise");
             let adds_up = effects.totals.is_none_or(|said| order.totals.as_deref() == Some(&said));

@@ -23,6 +23,7 @@ fn any_order(rng: &mut ChaCha8Rng) -> Placing {
     Placing {
         signer: key(rng.random_range(0..2)),
         serial: (rng.random_range(0..2), number(rng)).into(),
+        date: number(rng),
         counted: if rng.random_bool(0.2) { number(rng) } else { 0 },
         tif: *[Gtc, Gtc, PostOnly, Ioc, Fok].choose(rng).unwrap(),
         expires_at: rng.random_bool(0.3).then(|| number(rng)),
@@ -51,7 +52,7 @@ fn any_entry(rng: &mut ChaCha8Rng) -> Entry {
         ),
         6 => Entry::Revoked { market, owner: account(owner), key: order.signer },
         7 => Entry::Sweep(Box::new(sweeping(order, 0))),
-        8 => Entry::Displace { market, offer: old },
+        8 => Entry::Displace { market, side: order.limit.side, offer: old },
         _ => place(order),
     }
 }

@@ -18,7 +18,11 @@ struct Offer {
     counted: Lots,
     open: Lots,
     is_marked: bool,
-    /// `None` until a bid of its owner's has passed it.
+    since: Millis,
+    /// Whether it came to rest while the book was down, and whether it waits for its turn to take.
+    is_untried: bool,
+    is_parked: bool,
+    /// `None` until an order of its owner's has passed it.
     is_aside: Option<bool>,
 }
 
@@ -76,6 +80,15 @@ fn is_better(side: Side, price: Ticks, than: Ticks) -> bool {
     if side == Side::Sell { price < than } else { price > than }
 }
 
+/// Whether `price` is over 5% worse for `order` than that of any of the `hidden` offers.
+fn is_far(order: &Placing, price: Ticks, hidden: &[Limit]) -> bool {
+    hidden.iter().any(|it| {
+        it.side != order.limit.side
+            && is_better(it.side, it.price, price)
+            && 20 * it.price.abs_diff(price) > it.price
+    })
+}
+
 fn may_end(order: &Placing, offer: &Offer) -> bool {
     order.signer == KeyMark::OWNER || offer.is_marked && offer.order.signer == order.signer
 }
@@ -109,11 +122,29 @@ impl Naive {
         self.find(id).filter(|at| !self.has_expired(&self.offers[*at].order))
     }
 
-    fn free(&self, offer: &Offer) -> Lots {
+    fn held(&self, id: ActionId) -> Lots {
         let holds = self.waiters.iter().flat_map(|waiter| &waiter.holds);
-        let held: Lots =
-            holds.filter(|hold| hold.0 == offer.order.party.order).map(|hold| hold.1).sum();
-        if offer.is_aside == Some(true) { 0 } else { offer.left - held }
+        holds.filter(|hold| hold.0 == id).map(|hold| hold.1).sum()
+    }
+
+    fn free(&self, offer: &Offer) -> Lots {
+        if offer.is_aside == Some(true) || offer.is_parked {
+            0
+        } else {
+            offer.left - self.held(offer.order.party.order)
+        }
+    }
+
+    /// The live offers that are held, or that sweeps have picked.
+    fn hidden(&self) -> Vec<Limit> {
+        let tied = self.ties.iter().flat_map(|tie| &tie.picks).map(|pick| pick.maker);
+        let ids = self.offers.iter().map(|offer| offer.order.party.order);
+        let hidden = ids.filter(|id| self.held(*id) > 0).chain(tied);
+        hidden.filter_map(|id| Some(self.offers[self.live(id)?].order.limit)).collect()
+    }
+
+    fn seniority(&self, order: &Placing) -> Millis {
+        if self.down.is_some() { order.date.min(self.now) } else { self.now }
     }
 
     /// Best first.
@@ -151,15 +182,9 @@ impl Naive {
         self.walk_near(order, lots, &[])
     }
 
-    /// It stops at a price that is over 5% worse than that of any of the `tied` offers.
+    /// It stops at a price that is far from those of the `tied` offers.
     fn walk_near(&self, order: &Placing, lots: Lots, tied: &[Limit]) -> Walk {
-        let is_far = |price: Ticks| {
-            tied.iter().any(|tied| {
-                tied.side != order.limit.side
-                    && is_better(tied.side, tied.price, price)
-                    && 20 * tied.price.abs_diff(price) > tied.price
-            })
-        };
+        let is_far = |price: Ticks| is_far(order, price, tied);
         let mut walk = Walk { left: lots, ..Walk::default() };
         for offer in self.on_offer(order.limit.side.opposite()) {
             let (Party { order: maker, owner }, price) =
@@ -183,6 +208,8 @@ impl Naive {
                 walk.is_stopped = true;
             }
         }
+        walk.is_too_far =
+            rests(order) && walk.left > 0 && !walk.is_stopped && is_far(order.limit.price);
         walk
     }
 
@@ -206,7 +233,7 @@ impl Naive {
 
     fn pick(&mut self, id: ActionId, lots: Lots) {
         let at = self.find(id).unwrap();
-        assert!(lots <= self.free(&self.offers[at]) && self.live(id).is_some());
+        assert!(lots <= self.offers[at].left - self.held(id) && self.live(id).is_some());
         let offer = &mut self.offers[at];
         (offer.left, offer.picked, offer.open) =
             (offer.left - lots, offer.picked + lots, offer.open + lots);
@@ -219,37 +246,35 @@ impl Naive {
     }
 
     fn displace(&mut self, taker: &Placing, offer: ActionId) {
-        if taker.limit.side == Side::Buy && !rests(taker) {
-            let at = self.find(offer).unwrap();
-            self.offers[at].is_aside = Some(true);
-            self.waiters.iter_mut().for_each(|waiter| waiter.holds.retain(|hold| hold.0 != offer));
-            return self.rule(taker, Ruling::Passed(offer));
-        }
-        self.close(offer, Ending::Closed(CloseCause::SelfTrade));
-        self.rule(taker, Ruling::Displaced(offer));
+        let at = self.find(offer).unwrap();
+        self.offers[at].is_aside = Some(true);
+        self.waiters.iter_mut().for_each(|waiter| waiter.holds.retain(|hold| hold.0 != offer));
+        self.rule(&self.offers[at].order.clone(), Ruling::Aside);
+        self.rule(taker, Ruling::Passed(offer));
     }
 
     fn refusal(&self, order: &Placing) -> Option<Reason> {
-        let best = self.best(order.limit.side.opposite());
-        let crosses = best.is_some_and(|price| order.limit.side.accepts(order.limit.price, price));
+        let Limit { side, price, .. } = order.limit;
+        let would_take = self
+            .on_offer(side.opposite())
+            .first()
+            .is_some_and(|best| side.accepts(price, best.order.limit.price) && self.down.is_none());
         match order.tif {
             _ if self.has_expired(order) => Some(Reason::Expired),
-            TimeInForce::PostOnly => crosses.then_some(Reason::WouldTake),
-            TimeInForce::Gtc => None,
+            TimeInForce::PostOnly if would_take => Some(Reason::WouldTake),
+            TimeInForce::PostOnly
+                if self.down.is_none() && is_far(order, price, &self.hidden()) =>
+            {
+                Some(Reason::Contended)
+            }
+            TimeInForce::Gtc | TimeInForce::PostOnly => None,
             TimeInForce::Ioc | TimeInForce::Fok => self.down,
         }
     }
 
     fn run(&mut self, order: &Placing, arrival: u64, (lots, counted): (Lots, Lots)) {
         let takes = order.tif != TimeInForce::PostOnly && self.down.is_none();
-        let tied = self
-            .ties
-            .iter()
-            .flat_map(|tie| &tie.picks)
-            .filter(|_| !rests(order) && order.named.is_none());
-        let tied = Vec::from_iter(
-            tied.filter_map(|pick| Some(self.offers[self.live(pick.maker)?].order.limit)),
-        );
+        let tied = if order.named.is_none() { self.hidden() } else { Vec::new() };
         let walk = if takes {
             self.walk_near(order, lots, &tied)
         } else {
@@ -266,7 +291,17 @@ impl Naive {
         let refusal = self.refusal(order).or(is_short.then(|| match order.named {
             _ if walk.is_too_far => Reason::Contended,
             _ if walk.is_stopped => Reason::SelfTrade,
-            Some(named) if !is_offered(named) => Reason::OfferGone,
+            Some(named) if is_offered(named) => Reason::NotEnoughOffered,
+            Some(named) => match self.live(named).map(|at| self.offers[at].order.limit.side) {
+                Some(side) if side != order.limit.side && self.held(named) > 0 => Reason::Contended,
+                _ if self
+                    .find(named)
+                    .is_some_and(|at| self.offers[at].order.limit.side != order.limit.side) =>
+                {
+                    Reason::OfferGone
+                }
+                _ => Reason::WrongOffer,
+            },
             _ => Reason::NotEnoughOffered,
         }));
         if let Some(reason) = refusal {
@@ -291,6 +326,9 @@ impl Naive {
                 counted,
                 open,
                 is_marked: true,
+                is_untried: self.down.is_some(),
+                is_parked: false,
+                since: self.seniority(&order),
                 is_aside: None,
             });
             self.rule(&order, Ruling::Rests);
@@ -335,11 +373,20 @@ impl Naive {
             }
             Entry::End { order, .. } => _ = self.close(order, by_entry),
             Entry::Reduce { order, lots, .. } => match self.live(order) {
-                Some(at) if self.offers[at].picked < lots => self.reduce(at, lots),
+                Some(at) if self.offers[at].picked + self.offers[at].left.min(1) <= lots => {
+                    self.reduce(at, lots)
+                }
                 _ => _ = self.close(order, by_entry),
             },
             Entry::Replace(new) => {
-                let size = Naive::size(self.close(new.old, by_entry), &new);
+                let old = self.close(new.old, by_entry);
+                let is_tied =
+                    self.ties.iter().flat_map(|tie| &tie.picks).any(|it| it.maker == new.old);
+                let is_unsure =
+                    is_tied || self.down.is_some() && old.is_some_and(|old| old.open > 0);
+                let size = Naive::size(old, &new).and_then(|size| {
+                    if new.counts_picks && is_unsure { Err(Reason::InDoubt) } else { Ok(size) }
+                });
                 match size.and_then(|size| self.refusal(&new.order).map_or(Ok(size), Err)) {
                     Ok((lots, counted)) => {
                         self.rule(&new.order, Ruling::Sized { lots, counted });
@@ -380,16 +427,23 @@ impl Naive {
     /// The newer and the older of the best bid and ask, if they cross.
     fn cross(&self) -> Option<(Offer, Offer)> {
         let (bid, ask) = (*self.on_offer(Side::Buy).first()?, *self.on_offer(Side::Sell).first()?);
-        let is_newer = self.find(bid.order.party.order) > self.find(ask.order.party.order);
+        let turn = |offer: &Offer| (offer.since, self.find(offer.order.party.order));
+        let is_newer = turn(&bid) > turn(&ask);
         let crosses = bid.order.limit.price >= ask.order.limit.price && self.down.is_none();
         crosses.then_some(if is_newer { (bid, ask) } else { (ask, bid) })
     }
 
     fn uncross(&mut self) {
-        let (Offer { order: taker, .. }, older) =
-            self.cross().expect("the book has acted for no cause");
+        let Some((Offer { order: taker, is_untried, .. }, older)) = self.cross() else {
+            let parked = self.offers.iter_mut().filter(|offer| offer.is_parked);
+            return parked.min_by_key(|offer| offer.since).expect("it has no cause").is_parked =
+                false;
+        };
         let is_own = taker.party.owner == older.order.party.owner;
-        if taker.tif == TimeInForce::PostOnly {
+        if is_untried {
+            let at = self.find(taker.party.order).unwrap();
+            (self.offers[at].is_untried, self.offers[at].is_parked) = (false, true);
+        } else if taker.tif == TimeInForce::PostOnly {
             self.close(taker.party.order, Ending::Closed(CloseCause::WouldTake));
         } else if is_own && may_end(&taker, &older) {
             self.displace(&taker, older.order.party.order);
@@ -493,7 +547,7 @@ impl Naive {
             || self.down.is_some()
             || walk.picks.is_empty() && walk.left == 0
         {
-            walk.picks.clear();
+            walk.left += walk.picks.drain(..).map(|pick| pick.lots).sum::<Lots>();
             return (walk, Vec::new());
         }
         let helps = |pick: &&Pick| {
@@ -564,6 +618,35 @@ impl Naive {
         })
     }
 
+    /// The held offer that a take names, or the best one if an order would go far past it.
+    fn held_before(&self, at: usize, walk: &Walk) -> Option<ActionId> {
+        let order = self.waiters[at].entry.placing().filter(|_| self.down.is_none())?;
+        let side = order.limit.side.opposite();
+        let is_held = |it: &&Placing| {
+            it.limit.side == side && !self.has_expired(it) && self.held(it.party.order) > 0
+        };
+        let mut held = self.offers.iter().map(|offer| &offer.order).filter(is_held);
+        if walk.left == 0 && walk.picks.is_empty() {
+            return None;
+        } else if let Some(named) = order.named {
+            return held
+                .any(|it| it.party.order == named && walk.picks.is_empty())
+                .then_some(named);
+        }
+        let best =
+            held.reduce(
+                |best, it| {
+                    if is_better(side, it.limit.price, best.limit.price) { it } else { best }
+                },
+            )?;
+        let worst = if rests(order) && walk.left > 0 {
+            order.limit.price
+        } else {
+            walk.picks.last()?.price
+        };
+        is_far(order, worst, &[best.limit]).then_some(best.party.order)
+    }
+
     fn has_cause_to_wait(&self, at: usize) -> bool {
         let (walk, tied) = self.outlook(at);
         let concerns = |other: &Waiter, own: &ActionId| {
@@ -573,10 +656,17 @@ impl Naive {
             target(&other.entry) == Some(*own)
                 || other.uses.iter().any(|(_, party)| party.order == *own)
         };
+        let Waiter { wait, .. } = &self.waiters[at];
         self.is_held_back(at)
-            || self
-                .let_in(at)
-                .any(|later| later.wait.fence > self.fence || later.wait.until > self.now)
+            || wait.until > self.now && !walk.own.is_empty()
+            || self.held_before(at, &walk).is_some_and(|held| {
+                let holds = self.waiters[..at].iter().flat_map(|earlier| &earlier.holds);
+                holds.filter(|hold| hold.1 > 0).any(|hold| hold.0 == held)
+            })
+            || self.let_in(at).any(|later| {
+                later.entry.is_end()
+                    && (later.wait.fence > self.fence || later.wait.until > self.now)
+            })
             || !tied.is_empty()
             || self.waiters[..at]
                 .iter()
@@ -600,7 +690,8 @@ impl Naive {
             self.has_cause_to_wait(at)
                 || self.follows_a_sweep(at)
                 || self.let_in(at).next().is_some()
-                || self.edits_a_tie(at),
+                || self.edits_a_tie(at)
+                || self.held_before(at, &self.outlook(at).0).is_some(),
             "it waits for nothing"
         );
         let (mut walk, tied) = self.outlook(at);
@@ -615,15 +706,18 @@ impl Naive {
         {
             walk.picks.clear();
         }
+        let holds = entry.is_end() || !tied.is_empty();
         let used = walk.picks.iter().map(|pick| pick.maker).chain(tied);
         let used = used.map(|id| self.offers[self.find(id).unwrap()].order);
         self.waiters[at].uses = used.map(|order| (order.limit.side, order.party)).collect();
-        self.waiters[at].holds = walk.picks.iter().map(|pick| (pick.maker, pick.lots)).collect();
+        self.waiters[at].holds =
+            walk.picks.iter().filter(|_| holds).map(|pick| (pick.maker, pick.lots)).collect();
     }
 
     /// Every leg must be whole and keep to its terms. One leg with no rival gets what a fok would.
     fn judge_sweep(&mut self, at: usize, swept: &Swept) {
-        let Waiter { ticket, entry: Entry::Sweep(sweep), .. } = self.waiters.remove(at) else {
+        let Waiter { ticket, entry: Entry::Sweep(sweep), wait, .. } = self.waiters.remove(at)
+        else {
             panic!()
         };
         let has_rival = self.follows_a_sweep(self.waiters.len());
@@ -633,8 +727,10 @@ impl Naive {
             party: sweep.party,
             ..crate::rig::order(0, 0, (sweep.side, leg.price, leg.lots))
         };
-        let walk = self.walk(&as_order(&sweep.legs[0]), sweep.legs[0].lots);
-        let is_plain = sweep.legs.len() == 1 && !has_rival && self.down.is_none();
+        let hidden = if sweep.legs[0].named.is_empty() { self.hidden() } else { Vec::new() };
+        let walk = self.walk_near(&as_order(&sweep.legs[0]), sweep.legs[0].lots, &hidden);
+        let has_aside = self.offers.iter().any(|offer| offer.is_aside == Some(true));
+        let is_plain = !has_aside && sweep.legs.len() == 1 && !has_rival && self.down.is_none();
         let Swept::Picked(picks, own) = swept else {
             return assert!(!is_plain || walk.left > 0, "it could have filled");
         };
@@ -660,6 +756,7 @@ impl Naive {
             }
             assert!(!is_plain || !self.ties.is_empty() || picks == walk.picks);
         }
+        assert!(own.is_empty() || wait.until <= self.now);
         picks.iter().for_each(|(_, pick)| self.pick(pick.maker, pick.lots));
         let (picks, until) =
             (picks.iter().map(|pick| pick.1).collect(), self.now + sweep.awaited_ms);
@@ -680,8 +777,7 @@ impl Naive {
                 }
                 _ if !self.expected.is_empty() => panic!("{event:?}, and not {:?}", self.expected),
                 Event::Hinders(_) | Event::Swept(_, Swept::Waits(_)) => {}
-                Event::Waits(..) => self.hold(self.waiters.len() - 1),
-                Event::Holds(ticket) => self.hold(of(ticket)),
+                Event::Waits { ticket, .. } => self.hold(of(ticket)),
                 Event::Swept(ticket, swept) => self.judge_sweep(of(ticket), swept),
                 Event::Released(ticket)
                     if matches!(self.waiters[of(ticket)].entry, Entry::Sweep(_)) => {}
@@ -696,14 +792,14 @@ impl Naive {
                     let waiter = self.waiters.remove(at);
                     self.apply(waiter);
                 }
-                _ => {
-                    self.uncross();
-                    assert_eq!(self.expected.pop_front().as_ref(), Some(event));
-                }
+                Event::Uncrosses => self.uncross(),
+                _ => panic!("{event:?} has no cause"),
             }
         }
         assert!(
-            self.expected.is_empty() && self.cross().is_none(),
+            self.expected.is_empty()
+                && self.cross().is_none()
+                && !self.offers.iter().any(|it| it.is_parked),
             "{:?} is missing",
             self.expected
         );

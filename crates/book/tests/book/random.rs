@@ -20,8 +20,8 @@ struct Run {
     placed: Vec<Placing>,
     fills: Vec<Picks>,
     sweeps: Vec<Ticket>,
-    /// The asks that bids have set aside, which are yet to be restored.
-    passed: Vec<ActionId>,
+    /// The offers that have been set aside, and are yet to be restored.
+    passed: Vec<(Side, ActionId)>,
     /// How often an end waits, and how often an order is a sweep.
     odds: (f64, f64),
     /// How many of each kind of event there have been.
@@ -66,7 +66,7 @@ impl Run {
         for event in events {
             *self.seen.entry(kind(&event)).or_default() += 1;
             match event {
-                Event::Ruled(.., Ruling::Passed(ask)) => self.passed.push(ask),
+                Event::Ruled(side, offer, Ruling::Aside) => self.passed.push((side, offer)),
                 Event::Picked(picks) => self.fills.push(picks),
                 Event::Swept(ticket, Swept::Picked(..) | Swept::Waits(_))
                     if !self.sweeps.contains(&ticket) =>
@@ -94,6 +94,7 @@ impl Run {
         use TimeInForce::*;
         let (other, serial, rng) = (self.recent(), self.serial(), &mut self.rng);
         let price = rng.random_range(98..104) + if side == Side::Sell { 2 } else { 0 };
+        let price = if rng.random_bool(0.1) { price + rng.random_range(0..13) - 6 } else { price };
         let tif = *[Gtc, Gtc, Gtc, Gtc, PostOnly, Ioc, Ioc, Fok].choose(rng).unwrap();
         let names = matches!(tif, Ioc | Fok) && rng.random_bool(0.3);
         let plain = order(self.rig.entered + 1, 0, (side, price, rng.random_range(1..9)));
@@ -104,6 +105,7 @@ impl Run {
                 .random_bool(0.2)
                 .then(|| self.rig.now + rng.random_range(0..3_000) * rng.random_range(1..4)),
             named: other.filter(|_| names).map(|other| other.party.order),
+            date: self.rig.now.saturating_sub(rng.random_range(0..500)),
             serial,
             tif,
             ..plain
@@ -168,9 +170,10 @@ impl Run {
 
     fn enter(&mut self, side: Side, entry: Entry) {
         let mut wait = Wait::default();
-        if entry.is_end() && self.rng.random_bool(self.odds.0) {
+        if self.rng.random_bool(self.odds.0) {
             let until = self.rig.now + self.rng.random_range(0..3) * 300;
-            wait = Wait { fence: self.naive.fence + self.rng.random_range(0..3), until };
+            let fence = self.naive.fence + self.rng.random_range(0..3);
+            wait = Wait { fence: if entry.is_end() { fence } else { 0 }, until };
         }
         let ticket = self.rig.ticket(side);
         let events = self.rig.call(|book, now| book.enter(ticket, &entry, wait, now));
@@ -202,12 +205,12 @@ impl Run {
 
     /// The sender's word comes before the restoration, after it, or never.
     fn settle_passed(&mut self) {
-        let offer = self.passed.swap_remove(self.rng.random_range(0..self.passed.len()));
-        for side in [Side::Buy, Side::Sell, Side::Buy] {
-            if side == Side::Sell {
-                self.enter(side, Entry::Restore { market: MARKET, offer });
+        let (side, offer) = self.passed.swap_remove(self.rng.random_range(0..self.passed.len()));
+        for group in [Side::Buy, Side::Sell, Side::Buy] {
+            if group == Side::Sell {
+                self.enter(group, Entry::Restore { market: MARKET, side, offer });
             } else if self.rng.random_bool(0.4) {
-                self.enter(side, Entry::Displace { market: MARKET, offer });
+                self.enter(group, Entry::Displace { market: MARKET, side, offer });
             }
         }
     }
@@ -253,8 +256,8 @@ impl Run {
     /// Time alone ends every wait. Once all is stopped, the book is empty and wants no more calls.
     fn finish(&mut self) {
         (0..3).for_each(|_| self.advance(3_000, 3));
-        while !self.passed.is_empty() {
-            self.settle_passed();
+        while let Some((side, offer)) = self.passed.pop() {
+            self.enter(Side::Buy, Entry::Displace { market: MARKET, side, offer });
             (0..3).for_each(|_| self.advance(3_000, 3));
         }
         assert_eq!(self.rig.book.waiters(), 0);

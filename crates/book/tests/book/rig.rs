@@ -29,6 +29,7 @@ pub fn order(number: u64, owner: u8, (side, price, lots): (Side, Ticks, Lots)) -
         tif: TimeInForce::Gtc,
         expires_at: None,
         named: None,
+        date: Millis::MAX,
     }
 }
 

@@ -5,6 +5,7 @@ use harbourline_book::{Event, Swept, Wait};
 use harbourline_types::Side::{Buy, Sell};
 use harbourline_types::book::{Scope, *};
 use harbourline_types::*;
+use rand::{Rng, SeedableRng};
 
 fn book_of(orders: &[Placing]) -> Rig {
     let mut rig = Rig::new();
@@ -66,6 +67,23 @@ fn an_end_waits_for_an_edit_that_came_before_its_fence_but_for_none_after() {
             trades(&rig.pass(1)).len()
         });
         assert_eq!((taken, rig.book.waiters()), ([0, 0, usize::from(is_in_time)], 0));
+    }
+}
+
+#[test]
+fn so_it_does_for_a_self_trade_that_waits_however_many_own_offers_are_in_its_way() {
+    for own in [1, 1_100] {
+        let mut rig = book_of(&[order(1, 1, (Sell, 101, 5))]);
+        (10..10 + own).for_each(|number| _ = rig.place(order(number, 2, (Sell, 100, 1))));
+        let (first, second) = (rig.ticket(Sell), rig.ticket(Buy));
+        rig.call(|book, now| book.enter(first, &end(1), Wait { fence: 1, until: 50 }, now));
+        let bid = place(ioc(2, 2, (Buy, 101, 5)));
+        rig.call(|book, now| book.enter(second, &bid, Wait { fence: 0, until: 60 }, now));
+        let events = [20, 50, 60, 60].map(|now| {
+            rig.now = now;
+            rig.pass(1)
+        });
+        assert_eq!(trades(&events.concat()), [(2, 1, 5)]);
     }
 }
 
@@ -215,30 +233,31 @@ fn a_sweep_reaches_nothing_behind_an_own_offer_that_it_may_not_end() {
     assert!(events.contains(&Event::Swept(sweep, Swept::Refused(Reason::SelfTrade))));
 }
 
-/// What an order at 900 gets where a sweep has picked the ask at 100, once it cannot wait for that.
-fn past_a_tie(tif: TimeInForce, is_crowded: bool) -> Vec<(u64, u64, Lots)> {
-    let asks = [(1, 100), (2, 105), (3, 106)];
-    let mut rig = book_of(&asks.map(|(number, price)| order(number, 1, (Sell, price, 1))));
+/// What an order at 900 does where a sweep has picked the ask at 100, once it cannot wait for that.
+fn past_a_tie(tif: TimeInForce, asks: &[Ticks], is_crowded: bool) -> Vec<(u64, u64, Lots)> {
+    let asks = (1..).zip(asks).map(|(number, price)| order(number, 1, (Sell, *price, 1)));
+    let mut rig = book_of(&Vec::from_iter(asks));
     rig.sweep(sweeping(order(4, 2, (Buy, 100, 1)), 0));
     match is_crowded {
         true => (10..1_034).for_each(|number| _ = rig.place(ioc(number, 2, (Buy, 100, 1)))),
         false => rig.now += 2_250,
     }
-    trades(&rig.place(Placing { tif, ..order(5, 3, (Buy, 900, 2)) }))
+    let mut events = rig.place(Placing { tif, ..order(5, 3, (Buy, 900, 2)) });
+    events.extend(rig.place(ioc(6, 2, (Sell, 900, 1))));
+    trades(&events)
 }
 
 #[test]
-fn an_order_that_must_trade_at_once_passes_a_tie_for_at_most_a_twentieth_more() {
+fn an_order_passes_a_tie_for_at_most_a_twentieth_more_to_trade_or_to_rest() {
+    use TimeInForce::*;
     for is_crowded in [false, true] {
-        assert_eq!(past_a_tie(TimeInForce::Ioc, is_crowded), [(5, 2, 1)]);
-        assert_eq!(past_a_tie(TimeInForce::Fok, is_crowded), []);
+        for asks in [&[100, 105, 106][..], &[100, 105]] {
+            assert_eq!(past_a_tie(Ioc, asks, is_crowded), [(5, 2, 1)]);
+            assert_eq!(past_a_tie(Gtc, asks, is_crowded), [(5, 2, 1)]);
+            assert_eq!(past_a_tie(Fok, asks, is_crowded), []);
+        }
+        assert_eq!(past_a_tie(PostOnly, &[100], is_crowded), []);
     }
-}
-
-#[test]
-#[should_panic(expected = "it paid far more")]
-fn known_issue_a_gtc_passes_a_tie_at_any_price_in_a_crowd_of_waiters() {
-    assert!(!past_a_tie(TimeInForce::Gtc, true).contains(&(5, 3, 1)), "it paid far more");
 }
 
 /// What a buyer gets behind an edit that would take the best ask, and that `dooms` leaves unplaced.
@@ -249,10 +268,10 @@ fn behind_an_edit(expires_at: Option<Millis>, dooms: [Option<Entry>; 2]) -> Vec<
     before.inspect(|stop| _ = rig.enter(Buy, stop, 1));
     rig.enter(Buy, &replace(3, Placing { expires_at, ..order(4, 2, (Buy, 100, 1)) }), 1);
     after.inspect(|sale| _ = rig.enter(Sell, sale, 0));
-    let bought = trades(&rig.place(ioc(5, 3, (Buy, 150, 1))));
+    let mut events = rig.place(ioc(5, 3, (Buy, 150, 1)));
     rig.now = 500;
-    assert_eq!(trades(&rig.pass(1)), []);
-    bought
+    events.extend(rig.pass(1));
+    trades(&events)
 }
 
 #[test]
@@ -263,17 +282,75 @@ fn an_edit_that_may_expire_or_be_stopped_first_hides_no_offer() {
 }
 
 #[test]
-#[should_panic(expected = "the best offer was hidden")]
-fn known_issue_an_edit_whose_old_offer_a_second_account_takes_hides_the_best_offer() {
-    let bought = behind_an_edit(None, [None, Some(place(ioc(6, 4, (Sell, 1, 1))))]);
-    assert_eq!(bought, [(5, 1, 1)], "the best offer was hidden");
+fn nor_does_one_whose_old_offer_a_second_account_takes() {
+    assert_eq!(behind_an_edit(None, [None, Some(place(ioc(6, 4, (Sell, 1, 1))))]), [(5, 1, 1)]);
 }
 
 #[test]
-#[should_panic(expected = "it was taken back first")]
-fn known_issue_a_self_trade_takes_an_offer_back_with_no_fence_or_delay() {
-    let mut rig = book_of(&[order(1, 1, (Sell, 100, 5))]);
-    rig.place(ioc(2, 1, (Buy, 100, 1)));
-    let (sweep, events) = rig.sweep(sweeping(order(3, 2, (Buy, 100, 5)), 0));
-    assert_eq!(outcome(&events, sweep), Some("picked"), "it was taken back first");
+fn a_take_of_a_held_offer_waits_to_learn_whether_it_is_gone() {
+    for (is_placed, expected) in [(true, (3, 1, 1)), (false, (4, 1, 1))] {
+        let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 2, (Buy, 99, 1))]);
+        rig.enter(Buy, &replace(2, order(3, 2, (Buy, 100, 1))), 1);
+        let take = Placing { named: Some(id(1)), ..ioc(4, 3, (Buy, 100, 1)) };
+        assert_eq!(ruling(&rig.place(take), 4), None);
+        (!is_placed).then(|| rig.place(ioc(5, 4, (Sell, 99, 1))));
+        assert_eq!(trades(&rig.pass(1)), [expected]);
+    }
+}
+
+#[test]
+fn a_sweep_can_take_an_offer_that_a_self_trade_has_passed_until_the_sender_has_heard_of_that() {
+    let kinds = [(Buy, TimeInForce::Ioc), (Buy, TimeInForce::Gtc), (Sell, TimeInForce::Gtc)];
+    for ((side, tif), is_in_time) in kinds.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut rig = book_of(&[order(1, 1, (side.opposite(), 100, 5))]);
+        rig.place(Placing { tif, ..order(2, 1, (side, 100, 1)) });
+        assert_eq!(trades(&rig.place(ioc(3, 2, (side, 100, 5)))), []);
+        let displace = Entry::Displace { market: MARKET, side: side.opposite(), offer: id(1) };
+        (!is_in_time).then(|| rig.enter(Buy, &displace, 0));
+        let (sweep, events) = rig.sweep(sweeping(order(4, 2, (side, 100, 5)), 0));
+        assert_eq!(outcome(&events, sweep), Some(if is_in_time { "picked" } else { "refused" }));
+    }
+}
+
+#[test]
+fn a_self_trade_waits_for_the_markets_delay_however_many_wait_and_other_orders_do_not() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 5)), order(2, 2, (Sell, 101, 5))]);
+    let mut enter = |side, entry: Entry| {
+        let ticket = rig.ticket(side);
+        (
+            ticket,
+            rig.call(|book, now| book.enter(ticket, &entry, Wait { fence: 0, until: 900 }, now)),
+        )
+    };
+    let (sweep, events) = enter(Sell, Entry::Sweep(sweeping(order(3, 1, (Buy, 101, 1)), 0).into()));
+    assert_eq!(outcome(&events, sweep), Some("waits"));
+    (10..1_100).for_each(|number| _ = enter(Buy, place(ioc(number, 1, (Buy, 101, 1)))));
+    assert_eq!(trades(&enter(Buy, place(ioc(4, 3, (Buy, 101, 2)))).1), [(4, 1, 2)]);
+    rig.now = rig.book.next_timer().unwrap();
+    let events = rig.pass(0);
+    assert_eq!((rig.now, ruling(&events, 1)), (900, Some(Ruling::Aside)));
+    assert_eq!(trades(&events)[0], (10, 2, 1));
+}
+
+#[test]
+fn orders_that_crossed_while_the_book_was_down_trade_as_they_would_have_at_their_dates() {
+    for_each_seed(300, |seed| {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let dated = |number: u64| {
+            let side = if rng.random() { Buy } else { Sell };
+            let tif = if rng.random_bool(0.2) { TimeInForce::PostOnly } else { TimeInForce::Gtc };
+            let limit = (side, rng.random_range(100..104), rng.random_range(1..4));
+            Placing { date: number, tif, ..order(number, number as u8, limit) }
+        };
+        let (mut orders, mut up, mut down) =
+            (Vec::from_iter((1..12).map(dated)), Rig::new(), Rig::new());
+        let expected = Vec::from_iter(orders.iter().flat_map(|order| trades(&up.place(*order))));
+        // The bids arrive at the healing.
+        orders.sort_by_key(|order| order.limit.side == Buy);
+        down.now = 100;
+        down.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
+        let mut events = Vec::from_iter(orders.iter().flat_map(|order| down.place(*order)));
+        events.extend(down.call(|book, now| book.set_down(None, now)));
+        assert_eq!(trades(&events), expected);
+    });
 }

@@ -132,8 +132,9 @@ fn editing(meanwhile: impl Fn(&mut Story)) -> Story {
     let mut story = three_asks(50);
     story.run(placing(40, Buy, 2, 90, Gtc), &[]);
     let order = placing(41, Buy, 2, 100, Gtc);
-    story.enter(Buy, Entry::Replace { old: id(40), order, counts_picks: true, most_picked: 2 });
-    story.make(Move::Waits(id(41)));
+    let ticket =
+        story.enter(Buy, Entry::Replace { old: id(40), order, counts_picks: true, most_picked: 2 });
+    story.make(Move::Waits { ticket, holds: true });
     meanwhile(&mut story);
     story
 }

@@ -34,6 +34,7 @@ pub fn placing(order: u8, side: Side, lots: u64, price: u64, tif: Tif) -> Placin
         tif,
         expires_at: None,
         named: None,
+        date: 0,
     }
 }
 

@@ -25,7 +25,9 @@ impl Context {
                 Entry::End { order, .. } | Entry::Reduce { order, .. } => order.group == sender,
                 Entry::Replace(edit) => edit.old.group == sender && is_bid(&edit.order),
                 Entry::Stop(_) | Entry::Revoked { .. } => true,
-                Entry::Displace { offer, .. } => offer.group == self.group,
+                Entry::Displace { side, offer, .. } => {
+                    offer.group == self.market(entry.market()).paying_group(*side)
+                }
                 Entry::Sweep(_) | Entry::Restore { .. } => false,
             }
     }
@@ -197,7 +199,7 @@ impl Exchange {
         }
     }
 
-    /// What an entry must wait for, if it is an end (D10). A delay of 1 ms adds nothing.
+    /// What an entry must wait for, if it is an end (D10) or proves to be a self-trade (D8). A delay of 1 ms adds nothing.
     ///
     /// No market can turn the fence off. A member here reads a bid before it is ordered here, and would
     /// cancel first.
@@ -205,16 +207,13 @@ impl Exchange {
     /// A sender that was cut off has closed its bids already. So their ends wait for nothing while the book
     /// is down for that, and it is true when it comes up (D17).
     fn wait_of(&mut self, ticket: Ticket, entry: &Entry) -> Wait {
-        if !entry.is_end() {
-            return Wait::default();
-        }
         let delay = self.cx.genesis.cancel_wait(entry.market()).delay;
         let partner = self.keeper.partner(self.cx.half(entry.market()).1);
         let is_cut_off = partner.kept(entry.market()).down == Some(Reason::GroupUnreachable);
         let is_delayed = delay > 1 && !(is_cut_off && ticket.side == Side::Buy);
         let questions = &mut partner.questions;
         Wait {
-            fence: if ticket.side == Side::Sell { questions.want() } else { 0 },
+            fence: if ticket.side == Side::Sell && entry.is_end() { questions.want() } else { 0 },
             until: if is_delayed { self.cx.now + delay } else { 0 },
         }
     }

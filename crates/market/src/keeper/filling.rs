@@ -39,6 +39,10 @@ impl Fills {
         !self.ended.is_empty()
     }
 
+    pub fn has_picks(&self, fill: FillId, sender: GroupId) -> bool {
+        self.open.contains_key(&(fill, sender))
+    }
+
     pub fn begin_arrival(&mut self, (sender, ticket): (GroupId, Ticket), entry: &Entry) {
         let claim = match entry {
             Entry::Place { claim, .. } => claim.map(|sequence| FillId { home: sender, sequence }),
@@ -140,6 +144,7 @@ impl Exchange {
         };
         match picks.side {
             Side::Buy => picks.picks.iter().map(|pick| escrow(&pick.maker, pick.lots)).collect(),
+            Side::Sell if picks.picks.is_empty() => Some(vec![self.escrow_of_order(&picks.taker)?]),
             Side::Sell => {
                 let lots = picks.picks.iter().map(|pick| pick.lots).sum();
                 Some(vec![escrow(&picks.taker, lots)?])
@@ -221,19 +226,48 @@ impl Exchange {
         Ok(fill)
     }
 
-    /// A book cannot tell an ask that has gone from one of this group's that is in another market.
-    pub(super) fn refine_ruling(&self, order: &ActionId, ruling: Ruling) -> Ruling {
+    /// A book knows only the offers that it has. The sender may have saved a bid in a cut that this group has
+    /// yet to notice (D18), and only it knows what has become of a named bid that is not in the book. So an
+    /// ask that has found nothing then opens a fill with no picks, and the sender's refusal says why.
+    pub(super) fn refine_ruling(
+        &mut self,
+        book: BookId,
+        order: &ActionId,
+        ruling: Ruling,
+        out: &mut Output,
+    ) -> Ruling {
         let is_astray = || {
             let claim = (*self.keeper.fills.arrivals.get(order)?)?;
             let leg = &self.awaited_claim(claim, order)?.legs[0];
             Some(self.offers[self.offers.slot_of(leg.offers.first()?)?].market != leg.limit.market)
         };
-        match ruling {
-            Ruling::Ended(Ending::Refused(Reason::OfferGone)) if is_astray() == Some(true) => {
-                Ruling::Ended(Ending::Refused(Reason::WrongOffer))
-            }
-            _ => ruling,
+        let refused = |reason| Ruling::Ended(Ending::Refused(reason));
+        let lacks_offer = ruling == refused(Reason::WrongOffer);
+        let finds_nothing =
+            [Ruling::Ended(Ending::Ran), refused(Reason::NotEnoughOffered)].contains(&ruling);
+        let may_lack_bids =
+            || !self.keeper.partners[&book.sender].questions.is_in_touch(self.cx.now);
+        if (lacks_offer || finds_nothing && may_lack_bids() && self.named_by_take(order).is_none())
+            && self.is_untouched(order)
+        {
+            let (market, taker) = (book.market, *order);
+            let picks = Picks { market, taker, side: Side::Sell, picks: Vec::new() };
+            self.open_fill(book, &picks, out).map_or_else(refused, |_| Ruling::Ended(Ending::Ran))
+        } else if lacks_offer && is_astray() != Some(true) {
+            refused(Reason::OfferGone)
+        } else {
+            ruling
         }
+    }
+
+    fn named_by_take(&self, order: &ActionId) -> Option<ActionId> {
+        self.trading.arrivals.get(self.offers.slot_of(order)?)?.named
+    }
+
+    /// Whether `order` is this group's and open, and has had no pick.
+    fn is_untouched(&self, order: &ActionId) -> bool {
+        let found = self.offers.slot_of(order).zip(self.escrow_of_order(order));
+        found.is_some_and(|(slot, escrow)| self.offers[slot].lots == escrow.limit.lots)
     }
 
     /// If `ruling` ends an order's arrival, refuses a claim that has had no pick.
@@ -244,7 +278,7 @@ impl Exchange {
         out: &mut Output,
     ) {
         let reason = match ruling {
-            Ruling::Sized { .. } | Ruling::Displaced(_) | Ruling::Passed(_) => return,
+            Ruling::Sized { .. } | Ruling::Passed(_) | Ruling::Aside => return,
             Ruling::Ended(Ending::Refused(reason)) => reason,
             Ruling::Ended(Ending::Closed(cause)) => cause.reason(),
             Ruling::Ended(Ending::Entry(_)) => Reason::CancelledFirst,

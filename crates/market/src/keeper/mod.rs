@@ -19,7 +19,7 @@ use filling::Fills;
 use harbourline_book::Event;
 use harbourline_types::book::{Entry, Move, Reply, Ruling};
 use harbourline_types::{
-    GroupId, Limit, MarketId, Match, Millis, Output, Query, Reading, Record, Side,
+    ActionId, GroupId, Limit, MarketId, Match, Millis, Output, Query, Reading, Record, Side,
 };
 use partner::{Kept, Partner};
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ pub struct Keeper {
     partners: BTreeMap<GroupId, Partner>,
     /// The partners that have anything queued. They take turns (D24).
     turns: VecDeque<GroupId>,
-    fills: Fills,
+    pub fills: Fills,
     sweeps: sweeping::Parts,
     wake_at: Option<Millis>,
     /// The book that was called last, while it may have more to report.
@@ -115,27 +115,26 @@ impl Exchange {
     fn take_book_event(&mut self, book: BookId, event: Event, out: &mut Output) {
         match event {
             Event::Released(ticket) => self.keeper.kept(book).moves.push(Move::Released(ticket)),
-            Event::Waits(_, order) => {
-                self.keeper.kept(book).moves.push(Move::Waits(order));
-                self.allow_claim_to_wait(&order, out)
+            Event::Waits { ticket, order, is_new, holds } => {
+                self.keeper.kept(book).moves.push(Move::Waits { ticket, holds });
+                if is_new {
+                    self.allow_claim_to_wait(&order, out)
+                }
             }
-            Event::Holds(ticket) => self.keeper.kept(book).moves.push(Move::Holds(ticket)),
             Event::Swept(ticket, outcome) => {
                 if let harbourline_book::Swept::Picked(picks, own_offers) = outcome.clone() {
                     self.keeper.kept(book).moves.push(Move::Swept { picks, own_offers });
                 }
                 self.take_sweep_outcome(ticket.number, outcome, out)
             }
+            Event::Uncrosses => self.keeper.kept(book).moves.push(Move::Uncrosses),
             Event::Hinders(ticket) => self.note_hindrance(ticket.number),
             Event::Picked(picks) => self.fill_picks(book, picks, out),
             Event::Ruled(side, order, ruling) => {
-                let ruling = self.refine_ruling(&order, ruling);
+                let ruling = self.refine_ruling(book, &order, ruling, out);
                 self.refuse_unused_claim(&order, ruling, out);
-                if let Ruling::Passed(offer) = ruling
-                    && let Some(slot) = self.offers.slot_of(&offer)
-                {
-                    let entry = Entry::Restore { market: book.market, offer };
-                    self.submit_for(entry, (self.offers[slot].owner, Purpose::Restore), out);
+                if ruling == Ruling::Aside {
+                    self.restore_later(book, side, order, out);
                 }
                 match side {
                     Side::Sell => self.take_ruling(self.cx.group, order, ruling, out),
@@ -151,6 +150,15 @@ impl Exchange {
                     Side::Buy => self.keeper.partner(book.sender).reply(Reply::Done(ticket.number)),
                 }
             }
+        }
+    }
+
+    /// An offer that is aside comes back behind a fence, unless the sender ends it first (D8).
+    fn restore_later(&mut self, book: BookId, side: Side, offer: ActionId, out: &mut Output) {
+        let entry = Entry::Restore { market: book.market, side, offer };
+        match self.offers.slot_of(&offer).map(|slot| self.offers[slot].owner) {
+            Some(owner) => _ = self.submit_for(entry, (owner, Purpose::Aside), out),
+            None => _ = self.keep_entry(entry),
         }
     }
 

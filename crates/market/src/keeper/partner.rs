@@ -37,6 +37,7 @@ pub struct Kept {
 
 /// A fence stands in the queue too, so that no end passes an entry that came before its answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are entries")]
 pub enum Queued {
     Entry(Ticket, Entry),
     Heard(u64),

@@ -21,6 +21,8 @@ pub struct Questions {
     is_wanted: bool,
     /// Why the books are down, and the last question from before that.
     down: Option<(Reason, u64)>,
+    /// Until then the sender cannot have given up on an entry that has yet to come (D18).
+    in_touch_until: Millis,
 }
 
 impl Questions {
@@ -49,7 +51,15 @@ impl Questions {
     pub fn hear(&mut self, number: u64, now: Millis) -> bool {
         let found = self.open.binary_search_by_key(&number, |(number, _)| *number).ok();
         let timely = found.filter(|position| now < self.open[*position].1);
-        timely.map(|position| self.open.drain(..=position)).is_some()
+        let Some(position) = timely else { return false };
+        self.in_touch_until = self.open[position].1.saturating_sub(ASK_EVERY_MS);
+        self.open.drain(..=position);
+        true
+    }
+
+    /// Whether the books have, or have queued, every bid that has been answered, but for quotes.
+    pub fn is_in_touch(&self, now: Millis) -> bool {
+        now < self.in_touch_until
     }
 
     /// The last of the questions whose time is now up.

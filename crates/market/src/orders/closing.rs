@@ -130,7 +130,7 @@ impl Exchange {
         let offer = &self.offers[slot];
         self.accounts.unlock(offer.owner, self.escrow_above_reserved(slot));
         let activity = offer.activity();
-        if activity.reserved > 0 {
+        if activity.reserved > 0 || self.awaits_count(slot) {
             let released = offer.unreserved();
             if released > 0 || activity.closing.is_none() {
                 out.push(Record::Closing { order, owner, cause, released });
@@ -159,6 +159,7 @@ impl Exchange {
         let offer = self.remove_offer(slot);
         self.actions.retire(self.cx.now, &offer);
         self.answer_watchers(&offer.key.id(self.cx.group), out);
+        self.pass_count(&offer, out);
     }
 
     /// The same, but for its action, which has yet to end.

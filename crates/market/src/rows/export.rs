@@ -128,7 +128,7 @@ fn taker_row(group: GroupId, taker: &Taker) -> Row {
 }
 
 pub(super) fn effects_row(order: ActionId, effects: &SideEffects) -> Row {
-    let SideEffects { replaced, own_offers, fills, totals } = effects.clone();
+    let SideEffects { replaced, own_offers, fills, totals, is_short: _ } = effects.clone();
     Row::Effects(Box::new(EffectsRow { order, replaced, own_offers, fills, totals }))
 }
 

@@ -108,17 +108,19 @@ impl Exchange {
             Row::Taker(row) => self.import_taker(*row)?,
             Row::Effects(row) => {
                 let EffectsRow { order, replaced, own_offers, fills, totals } = *row;
-                let effects = SideEffects { replaced, own_offers, fills, totals };
-                match self
-                    .offers
-                    .slot_of(&order)
-                    .and_then(|slot| self.trading.arrivals.get_mut(slot))
-                {
+                let slot = self.offers.slot_of(&order);
+                let counted = slot.map_or(0, |slot| self.offers[slot].activity().counted);
+                let is_short = replaced.is_some_and(|old| old.counted < counted);
+                let effects = SideEffects { replaced, is_short, own_offers, fills, totals };
+                match slot.and_then(|slot| self.trading.arrivals.get_mut(slot)) {
                     Some(arrival) => arrival.effects = effects,
                     None => self.takers.set_effects(order, effects),
                 }
             }
             Row::Shortfall(order, reason) => self.note_failure(&order, reason),
+            Row::Made(order, lots) => {
+                self.trading.arrivals.get_mut(self.offers.slot_of(&order)?)?.made = lots
+            }
             Row::TakesIn(fill, order) => self.import_arrival_in(fill, &order)?,
             Row::Hold(row) => self.import_held(*row)?,
             Row::Signer(order, key) => {

@@ -211,6 +211,8 @@ pub enum Row {
     FiredIn(Holder, GroupId),
     /// When the founders' word last fired it.
     Heeded(Holder, Millis),
+    /// The lots that others have taken of an order that has no answer yet (D9).
+    Made(ActionId, Lots),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -56,6 +56,7 @@ impl Exchange {
         for (slot, arrival) in self.trading.arrivals.iter() {
             rows.push(effects_row(id(slot), &arrival.effects));
             rows.extend(arrival.failure.map(|reason| Row::Shortfall(id(slot), reason)));
+            rows.extend((arrival.made > 0).then(|| Row::Made(id(slot), arrival.made)));
         }
         for (fill, hold) in self.trading.holds.iter() {
             let carried = self.trading.carried.get(&fill).cloned().unwrap_or_default();

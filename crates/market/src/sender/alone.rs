@@ -51,7 +51,7 @@ impl Exchange {
             if let Effect::Offers(_) = entry.effect {
                 link.last_unruled = link.last_unruled.max(Some(number));
             }
-            if let Effect::Reduces(left) | Effect::Replaces { new: left, .. } = entry.effect {
+            if let Effect::Replaces { new: left, .. } = entry.effect {
                 link.push(Entry::End { market: entry.market, order: left.id(self.cx.group) }, None);
             }
             self.finish_alone((keeper, number), entry.effect, out);
@@ -69,7 +69,8 @@ impl Exchange {
         }
     }
 
-    /// Rules in the keeper's stead. A new offer stays, and any other order that the entry concerns ends.
+    /// Rules in the keeper's stead. A new offer stays, a reduction is done, and any other order that the entry
+    /// concerns ends.
     pub(super) fn finish_alone(&mut self, entry: EntryId, effect: Effect, out: &mut Output) {
         let ((keeper, number), ended) = (entry, Ruling::Ended(Ending::Entry(entry.1)));
         match effect {
@@ -80,7 +81,6 @@ impl Exchange {
                 let failure = arrival.and_then(|arrival| arrival.failure).map(Ending::Refused);
                 self.rule(keeper, order, failure.map_or(UNHEARD, Ruling::Ended), out);
             }
-            Effect::Reduces(order) => self.rule(keeper, order, ended, out),
             Effect::Replaces { old, new } => {
                 self.rule(keeper, old, ended, out);
                 self.rule(keeper, new, UNHEARD, out);

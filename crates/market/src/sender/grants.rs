@@ -8,7 +8,7 @@ use crate::trading::holds::{Escrow, Role};
 use harbourline_types::book::{Pick, Picks};
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{
-    FillId, FillKind, GroupId, Lots, Millis, Open, Output, Reason, Side, TimeInForce, Trade,
+    FillId, FillKind, GroupId, Leg, Lots, Millis, Open, Output, Reason, Side, TimeInForce, Trade,
 };
 use std::collections::BTreeSet;
 
@@ -51,6 +51,9 @@ impl Exchange {
         self.cx.check_datable(open)?;
         let trades = match picks.side {
             Side::Buy => self.trades_of_taker(open, picks, picked_at),
+            Side::Sell if picks.picks.is_empty() => {
+                return Err(self.why_nothing(keeper, &open.legs[0]));
+            }
             // The ask may have passed a better bid, which has its answer and was not yet in the book.
             Side::Sell if self.sender.is_ahead_of(keeper) => return Err(Reason::GroupUnreachable),
             Side::Sell => self.trades_of_makers(open, picks, picked_at),
@@ -63,6 +66,22 @@ impl Exchange {
             Err(Reason::NotEnoughOffered)
         } else {
             Ok(trades)
+        }
+    }
+
+    /// What to tell an ask for which its book had nothing. A bid that has its answer and was not in the book
+    /// is a quote, or was saved in a cut.
+    fn why_nothing(&self, keeper: GroupId, ask: &Leg) -> Reason {
+        let Some(named) = ask.offers.first() else {
+            let is_ahead = self.sender.is_ahead_of(keeper);
+            return if is_ahead { Reason::GroupUnreachable } else { Reason::NotEnoughOffered };
+        };
+        let is_answered =
+            || self.offers.slot_of(named).is_some_and(|it| !self.offers[it].is_arriving());
+        match self.escrow_of_order(named).map(|bid| bid.limit) {
+            Some(bid) if bid.market != ask.limit.market => Reason::WrongOffer,
+            Some(bid) if bid.lots > 0 && is_answered() => Reason::Contended,
+            _ => Reason::OfferGone,
         }
     }
 

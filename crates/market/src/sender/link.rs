@@ -15,7 +15,6 @@ pub enum Effect {
     Offers(Key),
     /// An order that never rests.
     Takes(Key),
-    Reduces(Key),
     Replaces {
         old: Key,
         new: Key,
@@ -33,12 +32,12 @@ impl Effect {
                 }
                 TimeInForce::Ioc | TimeInForce::Fok => Effect::Takes((&order.party.order).into()),
             },
-            Entry::Reduce { order, .. } => Effect::Reduces(order.into()),
             Entry::Replace(replacing) => Effect::Replaces {
                 old: (&replacing.old).into(),
                 new: (&replacing.order.party.order).into(),
             },
             Entry::End { .. }
+            | Entry::Reduce { .. }
             | Entry::Stop(_)
             | Entry::Revoked { .. }
             | Entry::Sweep(_)

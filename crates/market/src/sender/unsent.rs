@@ -92,7 +92,7 @@ impl Exchange {
 
     /// Numbers an entry that its book must not hear of, or need not. That is then finished with no word.
     pub(crate) fn keep_back(&mut self, keeper: GroupId, entry: &Entry) -> Option<u64> {
-        let mut effect = Effect::of(entry);
+        let effect = Effect::of(entry);
         let is_kept_back = match entry {
             Entry::Place { .. } => self.holds_back(keeper),
             Entry::End { order, .. } | Entry::Reduce { order, .. } => self.is_unsent(keeper, order),
@@ -118,8 +118,7 @@ impl Exchange {
                     .offers
                     .insert(self.offers[slot].receipt, order);
             }
-            // It goes with the size that it has by then.
-            Effect::Reduces(_) => effect = Effect::Ends,
+            // An offer that is reduced goes with the size that it has by then.
             Effect::Takes(_) | Effect::Replaces { .. } | Effect::Ends => {}
         }
         unsent.kept_back += 1;

@@ -30,11 +30,13 @@ pub struct Arrival {
     pub effects: SideEffects,
     /// Why it has not had all that it might have.
     pub failure: Option<Reason>,
+    /// Whether it is an edit that has yet to learn what the orders before it have traded.
+    pub awaits_count: bool,
 }
 
 impl Arrival {
     pub fn is_over(&self) -> bool {
-        self.is_ruled && self.open_fills == 0
+        self.is_ruled && self.open_fills == 0 && !self.awaits_count
     }
 }
 
@@ -52,6 +54,7 @@ impl Arrivals {
             made: 0,
             effects,
             failure: None,
+            awaits_count: false,
         };
         assert!(self.0.insert(slot, new).is_none(), "an order arrives once");
     }
@@ -128,7 +131,8 @@ impl Exchange {
     }
 
     /// Answers an order, unless it has its answer. If it rests untouched and its receipt is of this
-    /// commit, that receipt says all there is to say.
+    /// commit, that receipt says all there is to say. One that others have taken, or an edit that has
+    /// waited for its count, is answered as of when it came to rest, even if it has closed since.
     pub(crate) fn complete_order(
         &mut self,
         slot: Slot,
@@ -136,13 +140,21 @@ impl Exchange {
         reason: Option<Reason>,
         out: &mut Output,
     ) {
-        let Some(Arrival { mut fills, made, effects, .. }) = self.trading.arrivals.0.remove(&slot)
+        let Some(Arrival { mut fills, made, effects, is_ruled, .. }) =
+            self.trading.arrivals.0.remove(&slot)
         else {
             return;
         };
         let (party @ Party { order: id, owner }, offer) = (self.party(slot), &self.offers[slot]);
         let (receipt, filled) = (offer.receipt.record(self.cx.group), offer.activity().filled);
-        let made = if reason.is_none() { made } else { 0 };
+        let (filled, counted) = (filled - made, effects.replaced.map(|old| old.counted));
+        let has_rested = made > 0
+            || is_ruled
+                && !effects.is_short
+                && !offer.flags.never_rests()
+                && offer.activity().counted > 0;
+        let (resting, reason) =
+            if has_rested { (offer.lots - filled, None) } else { (resting, reason) };
         let completed = match out.record_mut(receipt) {
             Some(Record::Escrowed(written))
                 if written.offer == Some(offer.limit(resting)) && !effects.is_news() =>
@@ -152,7 +164,6 @@ impl Exchange {
             }
             _ => {
                 fills.extend(effects.tell(party, out));
-                let (filled, resting) = (filled - made, resting + made);
                 let completed = Completed { id, owner, receipt, fills, filled, resting, reason };
                 Some(out.push(Record::Completed(completed)).into())
             }
@@ -160,7 +171,9 @@ impl Exchange {
         self.offers.update(slot, |offer| {
             offer.flags.answer();
             if completed.is_some() {
-                offer.activity_mut().completed = completed;
+                let activity = offer.activity_mut();
+                (activity.completed, activity.counted) =
+                    (completed, counted.unwrap_or(activity.counted));
             }
         });
     }

@@ -86,13 +86,18 @@ impl Exchange {
             return;
         }
         let left = offer.remaining();
+        let is_short = arrival.is_some_and(|arrival| arrival.effects.is_short);
+        let failure = arrival.and_then(|arrival| arrival.failure).filter(|_| left > 0 || is_short);
         if !offer.flags.never_rests() {
-            self.complete_order(slot, left, None, out);
+            if is_short && left > 0 {
+                // It is answered as it closes.
+                return;
+            }
+            self.complete_order(slot, left, failure.filter(|_| is_short), out);
             if left == 0 {
                 self.retire(slot, out);
             }
         } else if offer.activity().reserved == 0 {
-            let failure = arrival.and_then(|arrival| arrival.failure).filter(|_| left > 0);
             self.finish_taker(slot, failure, out);
         }
     }

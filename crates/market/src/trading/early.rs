@@ -14,7 +14,8 @@ pub struct EarlyReduction {
     pub lots: Lots,
     /// The granted key that signed it, and where that had last been revoked.
     pub signer: Option<(PublicKey, Height)>,
-    /// Whether it has kept its order from running, and so is answered as a cancel.
+    /// Whether it has barred its order, or has shrunk it in its book. If that is never placed, it is then
+    /// answered as a cancel.
     pub has_cancelled: bool,
 }
 

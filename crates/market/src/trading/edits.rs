@@ -6,7 +6,8 @@ use crate::accounts::AccountNo;
 use crate::bounds::ENDS;
 use crate::orders::placing::Manner;
 use crate::tables::{Key, Mark};
-use harbourline_types::{Atoms, Height, MarketId, Order, Replaced};
+use crate::trading::errands::EntryId;
+use harbourline_types::{Atoms, Height, MarketId, Order, Reason, Replaced};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
@@ -30,6 +31,17 @@ pub struct Edit {
     /// What it may need of its owner's free balance.
     pub promised: Atoms,
     pub vacated: Option<Vacated>,
+    /// Why its book has not placed it, if that was to.
+    pub refusal: Option<Refusal>,
+    /// Its entry, once that is done and it still waits for its old order's fills.
+    pub errand: Option<EntryId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    pub reason: Reason,
+    /// Whether no entry names it, so that this group could still place it as an order of its own.
+    pub is_clear: bool,
 }
 
 /// The old order as it stood when it ended.
@@ -98,6 +110,17 @@ impl Edits {
         if let Some(edit) = self.waiting.get_mut(id) {
             edit.is_stopped |= market.is_none_or(|market| market == edit.order.limit.market);
         }
+    }
+
+    pub fn leave_book(&mut self, id: &Key, refusal: Refusal) {
+        if let Some(edit) = self.waiting.get_mut(id) {
+            (edit.is_in_book, edit.refusal) = (false, Some(refusal));
+        }
+    }
+
+    /// Says whether the replacement still waits.
+    pub fn keep_errand(&mut self, id: &Key, entry: EntryId) -> bool {
+        self.waiting.get_mut(id).map(|edit| edit.errand = Some(entry)).is_some()
     }
 
     pub fn vacate(&mut self, id: &Key, vacated: Vacated) {

@@ -20,14 +20,15 @@ pub enum Purpose {
     Cancel { id: Key, order: Key },
     /// The reduction `id`, likewise.
     Reduce { id: Key, order: Key, lots: Lots },
-    /// The end of a replacement's old order. The replacement may be placed before this is done.
+    /// The end of a replacement's old order. The replacement may be placed before this is done, and if it
+    /// is not, the errand lasts until it has its answer.
     Replace(Key),
     /// An end that answers no action of its own.
     Close { order: Key, cause: CloseCause },
     /// One market's part of a cancel-all or a fired switch.
     Stop(MarketId),
-    /// The wait to hear whether a bid has ended an ask of its owner's (D8).
-    Restore,
+    /// The wait to hear whether an offer that is aside has ended (D8).
+    Aside,
 }
 
 impl Purpose {
@@ -35,9 +36,7 @@ impl Purpose {
     fn action(&self) -> Option<Key> {
         match self {
             Purpose::Cancel { id, .. } | Purpose::Reduce { id, .. } => Some(*id),
-            Purpose::Replace(_) | Purpose::Close { .. } | Purpose::Stop(_) | Purpose::Restore => {
-                None
-            }
+            Purpose::Replace(_) | Purpose::Close { .. } | Purpose::Stop(_) | Purpose::Aside => None,
         }
     }
 }
@@ -54,8 +53,8 @@ pub struct Errand {
 pub struct Errands {
     open: BTreeMap<EntryId, Errand>,
     by_owner: BTreeSet<(AccountNo, Height, EntryId)>,
-    /// Those of them that are for asks which are aside.
-    restoring: BTreeSet<(AccountNo, Height, EntryId)>,
+    /// Those of them that are for offers which are aside.
+    aside: BTreeSet<(AccountNo, Height, EntryId)>,
 }
 
 fn has_since(
@@ -76,10 +75,17 @@ impl Errands {
         self.open.is_empty()
     }
 
-    fn take(&mut self, entry: EntryId) -> Option<Errand> {
+    fn put(&mut self, entry: EntryId, errand: Errand) {
+        let key = (errand.owner, errand.height, entry);
+        self.by_owner.insert(key);
+        self.aside.extend(matches!(errand.purpose, Purpose::Aside).then_some(key));
+        assert!(self.open.insert(entry, errand).is_none(), "an entry's number is its own");
+    }
+
+    pub(super) fn take(&mut self, entry: EntryId) -> Option<Errand> {
         let errand = self.open.remove(&entry)?;
         self.by_owner.remove(&(errand.owner, errand.height, entry));
-        self.restoring.remove(&(errand.owner, errand.height, entry));
+        self.aside.remove(&(errand.owner, errand.height, entry));
         Some(errand)
     }
 
@@ -89,12 +95,12 @@ impl Errands {
     }
 
     pub fn has_any_aside(&self) -> bool {
-        !self.restoring.is_empty()
+        !self.aside.is_empty()
     }
 
-    /// Whether an answer may list an ask of `owner` as ended that was set aside at `height` or before (S2).
+    /// Whether an answer may list an offer of `owner` as ended that was set aside at `height` or before (S2).
     pub fn has_aside(&self, owner: AccountNo, height: Height) -> bool {
-        has_since(&self.restoring, owner, height)
+        has_since(&self.aside, owner, height)
     }
 
     pub fn actions(&self) -> impl Iterator<Item = Key> {
@@ -122,19 +128,16 @@ impl Exchange {
         out: &mut Output,
     ) -> EntryId {
         let id = (self.cx.market(entry.market()).base, self.submit(entry, out));
-        let (errands, height) = (&mut self.trading.errands, out.height());
-        errands.by_owner.insert((owner, height, id));
-        errands
-            .restoring
-            .extend(matches!(purpose, Purpose::Restore).then_some((owner, height, id)));
-        let earlier = errands.open.insert(id, Errand { owner, height, purpose });
-        assert!(earlier.is_none(), "an entry's number is its own");
+        self.trading.errands.put(id, Errand { owner, height: out.height(), purpose });
         id
     }
 
     /// The book says that `entry` has ended the order in `slot`. That is heeded only if it was meant to.
     pub(super) fn end_by_entry(&mut self, entry: EntryId, slot: Slot, out: &mut Output) {
-        let Some(errand) = self.trading.errands.get(entry) else { return };
+        let Some(errand) = self.trading.errands.get(entry) else {
+            // This group has done a reduction alone, and the book had picked more than that left (D18).
+            return self.close_order(slot, CloseCause::Contended, out);
+        };
         match errand.purpose {
             Purpose::Reduce { order, .. } if order == self.offers[slot].key => {
                 self.finish_errand(entry, true, out)
@@ -149,7 +152,7 @@ impl Exchange {
             | Purpose::Reduce { .. }
             | Purpose::Close { .. }
             | Purpose::Stop(_)
-            | Purpose::Restore => {}
+            | Purpose::Aside => {}
         }
     }
 
@@ -173,7 +176,22 @@ impl Exchange {
                 let party = Party { order: id.id(group), owner };
                 self.answer_reduction(party, (&order.id(group), lots), has_ended, out)
             }
-            Purpose::Replace(id) => self.finish_edit(id, out),
+            Purpose::Replace(id) => {
+                self.finish_edit(id, out);
+                if self.trading.edits.keep_errand(&id, (keeper, number)) {
+                    self.trading
+                        .errands
+                        .put((keeper, number), Errand { owner: account, height, purpose });
+                }
+            }
+            // An edit that its book has not placed may still wait for its count.
+            Purpose::Cancel { id, order } if self.trading.edits.get(&order).is_some() => {
+                let cancel = Party { order: id.id(group), owner };
+                self.actions.resume(&cancel.order);
+                if let Err(reason) = self.watch_end(cancel, &order.id(group)) {
+                    self.refuse(cancel, reason, out);
+                }
+            }
             Purpose::Cancel { id, order } => {
                 self.finish_cancel(Party { order: id.id(group), owner }, &order.id(group), out)
             }
@@ -183,7 +201,7 @@ impl Exchange {
                 .into_iter()
                 .for_each(|slot| self.close_order(slot, cause, out)),
             Purpose::Stop(market) => self.finish_stop((account, market), number, out),
-            Purpose::Restore => {}
+            Purpose::Aside => {}
         }
     }
 }

@@ -83,7 +83,13 @@ impl Exchange {
         let Some(slot) = hold.arrival else { return };
         let is_claim = hold.open.kind != FillKind::Match && self.offers[slot].side == Side::Buy;
         let held: Lots = hold.reserved.iter().map(|reserved| reserved.lots).sum();
+        let (offer, named) = (&self.offers[slot], &hold.open.legs[0].offers);
+        let only_asks = offer.side == Side::Sell
+            && !self.keeper.fills.has_picks(fill, self.cx.half(offer.market).1);
+        let may_get_nothing = hold.open.kind == FillKind::Partial && named.is_empty();
         let reason = match outcome {
+            Err(Reason::NotEnoughOffered) if only_asks && may_get_nothing => return,
+            Err(reason) if only_asks => reason,
             Ok(trades) if trades.iter().map(|trade| trade.lots).sum::<Lots>() == held => return,
             Ok(_) | Err(Reason::NotEnoughOffered) if is_claim => return,
             Ok(_) | Err(Reason::NotEnoughOffered) => Reason::Contended,

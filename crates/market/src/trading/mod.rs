@@ -7,6 +7,7 @@
 pub mod arrivals;
 mod carried;
 mod closing;
+mod counting;
 pub mod early;
 pub mod edits;
 pub mod errands;
@@ -27,6 +28,7 @@ pub use holds::Role;
 use crate::book::offers::Expiry;
 use arrivals::Arrivals;
 use carried::Carried;
+use counting::Heirs;
 use early::Early;
 use edits::Edits;
 use errands::Errands;
@@ -42,6 +44,7 @@ pub struct Trading {
     pub early: Early,
     pub edits: Edits,
     pub errands: Errands,
+    pub heirs: Heirs,
     pub holds: Holds,
     /// The last offer that has been ended for its expiry.
     pub expired_through: Option<Expiry>,

@@ -8,7 +8,7 @@ use crate::orders::placing::Manner;
 use crate::waiting::exposure::note_take;
 use harbourline_types::book::{Entry, Placing};
 use harbourline_types::{
-    ActionId, Atoms, Escrowed, KeyMark, Limit, Order, Output, Party, Record, Side,
+    ActionId, Atoms, Escrowed, KeyMark, Limit, Millis, Order, Output, Party, Record, Side,
 };
 
 impl Exchange {
@@ -81,6 +81,7 @@ impl Exchange {
         let (Party { order: id, owner }, rests) = (party, !flags.never_rests());
         let (amount, listed) = (cost + bond, rests.then_some(order.limit));
         let receipt = Escrowed { id, owner, amount, offer: listed, claiming: true };
+        let date = self.date_of(&order.limit);
         let mut offer = Offer {
             key: (&id).into(),
             owner: account,
@@ -90,8 +91,8 @@ impl Exchange {
             price,
             lots,
             receipt: out.push(Record::Escrowed(receipt)).into(),
-            escrowed_at: self.cx.now,
-            ahead_ms: 0,
+            escrowed_at: date,
+            ahead_ms: (date - self.cx.now) as u32,
             // O11: the expiry of an order that never rests bounds only its admission.
             expires_at: order.expires_at.filter(|_| rests).unwrap_or(NEVER),
             activity: None,
@@ -113,6 +114,14 @@ impl Exchange {
         slot
     }
 
+    /// A bid is dated after all that its keeper has said, whose clock may be minutes ahead (D16).
+    pub(super) fn date_of(&self, limit: &Limit) -> Millis {
+        match self.cx.half(limit.market) {
+            (Side::Buy, keeper) => self.cx.clocks.after(keeper, self.cx.now),
+            (Side::Sell, _) => self.cx.now,
+        }
+    }
+
     /// What its book must know of an order.
     pub(crate) fn placing(&self, slot: Slot) -> Placing {
         let offer = &self.offers[slot];
@@ -125,6 +134,7 @@ impl Exchange {
             tif: offer.flags.tif(),
             expires_at: Some(offer.expires_at).filter(|time| *time != NEVER),
             named: self.trading.arrivals.get(slot).and_then(|arrival| arrival.named),
+            date: offer.escrowed_at,
         }
     }
 }

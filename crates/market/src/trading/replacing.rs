@@ -12,8 +12,8 @@ use crate::trading::errands::Purpose;
 use crate::trading::sharing::{Promise, Sharing, Stake};
 use harbourline_types::book::{Entry, Placing, Replacing};
 use harbourline_types::{
-    Account, ActionId, Atoms, Fee, Height, KeyMark, Limit, Lots, Order, Output, Party, Reason,
-    TimeInForce,
+    Account, ActionId, Atoms, Fee, Height, KeyMark, Limit, Lots, Millis, Order, Output, Party,
+    Reason, TimeInForce,
 };
 
 /// How many unplaced replacements a new one looks back through, for what has filled. Past that it takes
@@ -114,7 +114,8 @@ impl Exchange {
         }
         let lots = self.size_in_book(party, order, out).filter(|_| market == order.limit.market);
         let entry = lots.map_or(Entry::End { market, order: *old_id }, |lots| {
-            let (old, order) = (*old_id, placing(party, (order, lots), manner));
+            let (old, order) =
+                (*old_id, placing(party, (order, lots), manner, self.date_of(&order.limit)));
             let most_picked = promise.most_picked;
             Entry::Replace(Box::new(Replacing { old, order, counts_picks, most_picked }))
         });
@@ -130,6 +131,8 @@ impl Exchange {
             is_stopped: false,
             promised: promise.amount,
             vacated: None,
+            refusal: None,
+            errand: None,
         };
         let id = Key::from(&party.order);
         self.trading.edits.put(id, edit);
@@ -171,11 +174,18 @@ impl Exchange {
             early.filter(|cut| cut.market == market).fold(lots, |size, cut| size.min(cut.lots));
         let least = if order.tif == TimeInForce::Ioc { lots } else { 1 };
         let is_held_back = self.holds_back(self.cx.market(market).base);
-        (size >= least && !is_held_back).then_some(size)
+        if size < least || is_held_back {
+            return None;
+        }
+        let early = self.trading.early.of_mut(((&party.order).into(), party.owner));
+        early
+            .iter_mut()
+            .for_each(|cut| cut.has_cancelled = cut.market == market && cut.lots < lots);
+        Some(size)
     }
 }
 
-fn placing(party: Party, (order, lots): (&Order, Lots), manner: Manner) -> Placing {
+fn placing(party: Party, (order, lots): (&Order, Lots), manner: Manner, date: Millis) -> Placing {
     Placing {
         party,
         signer: KeyMark::of_signer(&party.owner, manner.signer),
@@ -185,5 +195,6 @@ fn placing(party: Party, (order, lots): (&Order, Lots), manner: Manner) -> Placi
         tif: order.tif,
         expires_at: order.expires_at.filter(|_| order.tif != TimeInForce::Ioc),
         named: None,
+        date,
     }
 }

@@ -3,15 +3,21 @@
 //! A ruling may come twice, late, or from an over-faulted keeper. The most that one can do is to answer
 //! or end an order in that keeper's markets, and so give escrow back to its owner (D20).
 
-use crate::book::offer::Slot;
+use crate::book::offer::{Offer, Slot};
 use crate::exchange::Exchange;
 use crate::takers::list_own_offers;
+use crate::trading::errands::Purpose;
 use harbourline_types::book::{Ending, Entry, Ruling};
-use harbourline_types::{ActionId, CloseCause, GroupId, Output, Reason};
+use harbourline_types::{ActionId, CloseCause, GroupId, Output, Reason, Side};
 
 /// The causes for which a book ends an order by itself.
-const BOOKS_OWN: [CloseCause; 4] =
-    [CloseCause::Expired, CloseCause::SelfTrade, CloseCause::WouldTake, CloseCause::Delisted];
+const BOOKS_OWN: [CloseCause; 5] = [
+    CloseCause::Expired,
+    CloseCause::SelfTrade,
+    CloseCause::WouldTake,
+    CloseCause::Delisted,
+    CloseCause::Contended,
+];
 
 /// The one of those that stands for `reason`.
 pub fn cause_of(reason: Reason) -> Option<CloseCause> {
@@ -34,12 +40,13 @@ impl Exchange {
         match ruling {
             Ruling::Rests | Ruling::Ended(Ending::Ran) => self.end_taking(slot, None, out),
             Ruling::Sized { .. } => {}
-            Ruling::Displaced(own) => _ = self.note_displaced(slot, own),
-            Ruling::Passed(offer) => {
-                if self.note_displaced(slot, offer) {
-                    self.submit(Entry::Displace { market: self.offers[slot].market, offer }, out);
-                }
+            Ruling::Passed(offer) => self.note_passed(slot, offer, out),
+            Ruling::Aside if keeper != self.cx.group => {
+                let Offer { market, side, owner, .. } = self.offers[slot];
+                let entry = Entry::Displace { market, side, offer: order };
+                self.submit_for(entry, (owner, Purpose::Aside), out);
             }
+            Ruling::Aside => {}
             Ruling::Ended(Ending::Entry(number)) => self.end_by_entry((keeper, number), slot, out),
             Ruling::Ended(Ending::Closed(cause)) if BOOKS_OWN.contains(&cause) => {
                 self.end_by_book(slot, cause.reason(), out)
@@ -49,13 +56,20 @@ impl Exchange {
         }
     }
 
-    /// Lists an offer of its owner's in an order's answer, and says whether that was still to be given (D8, O10).
-    fn note_displaced(&mut self, slot: Slot, own: ActionId) -> bool {
-        let other = self.cx.half(self.offers[slot].market).1;
-        let arrival = self.trading.arrivals.get_mut(slot).filter(|_| own.group == other);
-        arrival
-            .map(|arrival| list_own_offers(&mut arrival.effects.own_offers, [own].into_iter()))
-            .is_some()
+    /// Lists an offer of its owner's in an order's answer. A sender has that ask ended, unless it has told the
+    /// owner that the bid is over without it (D8, O10).
+    fn note_passed(&mut self, slot: Slot, offer: ActionId, out: &mut Output) {
+        let Offer { market, side, flags, .. } = self.offers[slot];
+        if offer.group != self.cx.half(market).1 {
+            return;
+        } else if let Some(arrival) = self.trading.arrivals.get_mut(slot) {
+            list_own_offers(&mut arrival.effects.own_offers, [offer].into_iter());
+        } else if flags.never_rests() {
+            return;
+        }
+        if side == Side::Buy {
+            self.submit(Entry::Displace { market, side: Side::Sell, offer }, out);
+        }
     }
 
     /// An order that could not run as signed is refused, if it has changed nothing.
@@ -67,7 +81,10 @@ impl Exchange {
             self.end_taking(slot, Some(reason), out);
         } else if !has_rested && !is_own_doing && self.is_refusable(slot) {
             self.refuse_order(slot, reason, out);
-        } else if reason == Reason::Expired && self.offers[slot].expires_at <= self.cx.now {
+        } else if reason == Reason::Expired
+            && self.offers[slot].expires_at <= self.cx.now
+            && !self.offers[slot].flags.is_cancelling()
+        {
             // This group ends it too, at a pace that stalls no commit (O11).
         } else if let Some(cause) = cause {
             if is_own_doing {

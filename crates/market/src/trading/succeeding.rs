@@ -5,19 +5,19 @@
 //! group's own count of the old order leaves (D20).
 
 use crate::accounts::stops::Signing;
-use crate::actions::Verdict;
-use crate::book::offer::{Activity, Slot};
+use crate::actions::{Stage, Verdict};
+use crate::book::offer::{Activity, Offer, Slot};
 use crate::exchange::Exchange;
 use crate::money;
 use crate::orders::placing::Manner;
 use crate::purges::Placed;
 use crate::tables::{Key, Mark};
 use crate::takers::SideEffects;
-use crate::trading::edits::{Edit, Vacated};
+use crate::trading::edits::{Edit, Refusal, Vacated};
 use harbourline_types::book::{Ending, Entry, Ruling};
 use harbourline_types::{
-    Action, ActionId, CloseCause, Completed, Escrowed, GroupId, Limit, Order, Output, Party,
-    Reason, Record, Replaced, TimeInForce,
+    Action, ActionId, CloseCause, Completed, Escrowed, GroupId, Height, Limit, Lots, Order, Output,
+    Party, Reason, Record, Replaced, TimeInForce,
 };
 
 impl Exchange {
@@ -30,35 +30,32 @@ impl Exchange {
         }
         let Activity { filled, reserved, counted, bond, .. } = *offer.activity();
         let old = Replaced { order: offer.key.id(self.cx.group), filled, reserved, counted };
-        let freed = self.escrow_above_reserved(slot) + if reserved == 0 { bond } else { 0 };
+        let keeps_bond = reserved > 0 || self.awaits_count(slot);
+        let freed = self.escrow_above_reserved(slot) + if keeps_bond { 0 } else { bond };
         self.trading.edits.vacate(&id, Vacated { old, bond });
         self.close_order(slot, CloseCause::Replaced, out);
         self.trading.edits.pass_on(&id, freed);
     }
 
-    /// The old order as it stands now, with all that this group knows to come off the new size.
-    fn replaced_by(&self, edit: &Edit) -> Option<Replaced> {
+    /// What the old order has traded, if it has ended for this edit. `row` is that order's, if it has just gone.
+    fn replaced_by(&self, edit: &Edit, row: Option<&Offer>) -> Option<Replaced> {
         let old = edit.vacated?.old;
-        let (filled, reserved) = match self.offers.find(&edit.old) {
-            Some(slot) => {
-                (self.offers[slot].activity().filled, self.offers[slot].activity().reserved)
-            }
-            None => {
-                let ended = self.actions.recall(self.cx.now, &edit.old);
-                (ended.map_or(old.filled + old.reserved, |ended| ended.filled), 0)
-            }
-        };
-        let counted = if edit.counts_picks { old.counted + filled + reserved } else { 0 };
-        Some(Replaced { filled, reserved, counted, ..old })
+        if let Some(row) = row.or(self.offers.find(&edit.old).map(|slot| &self.offers[slot])) {
+            return Some(self.count_of(row, edit.counts_picks));
+        }
+        let ended = self.actions.recall(self.cx.now, &edit.old);
+        let filled = ended.map_or(old.filled + old.reserved, |ended| ended.filled);
+        let counted = if edit.counts_picks { old.counted + filled } else { 0 };
+        Some(Replaced { filled, reserved: 0, counted, ..old })
     }
 
     /// Takes up a replacement again, as the running action. Its promise is over.
-    fn resume_edit(&mut self, id: &Key) -> Option<(Party, Edit, Option<Replaced>)> {
+    fn resume_edit(&mut self, id: &Key) -> Option<(Party, Edit)> {
         let edit = self.trading.edits.take(id)?;
+        edit.errand.map(|entry| self.trading.errands.take(entry));
         let party = Party { order: id.id(self.cx.group), owner: *self.accounts.key(edit.owner) };
         self.actions.resume(&party.order);
-        let old = self.replaced_by(&edit);
-        Some((party, edit, old))
+        Some((party, edit))
     }
 
     /// Follows a ruling on an order that has no row, if that is a replacement in a book of `keeper`.
@@ -76,37 +73,30 @@ impl Exchange {
         {
             return;
         }
-        let counted = match ruling {
-            Ruling::Sized { counted, .. } => Ok(counted),
-            Ruling::Ended(Ending::Refused(reason)) => Err(reason),
-            Ruling::Ended(Ending::Closed(cause)) => Err(cause.reason()),
-            Ruling::Ended(_) | Ruling::Rests | Ruling::Displaced(_) | Ruling::Passed(_) => return,
-        };
-        let Some((party, edit, old)) = self.resume_edit(&order.into()) else { return };
-        let placed =
-            counted.and_then(|counted| self.place_as_sized(party, &edit, (old, counted), out));
-        if let Err(reason) = placed {
-            let is_cut = reason == Reason::AlreadyFilled && self.note_cut(party, &edit, old);
-            let reason = if is_cut { Reason::CancelledFirst } else { reason };
-            self.leave_unplaced(party, old, reason, out);
-            if counted.is_ok() {
+        let (id, edits) = (Key::from(order), &self.trading.edits);
+        let is_clear = edits.of(&id).is_empty() && edits.reductions_of(id, Height::MAX) == 0;
+        let refusal = match ruling {
+            Ruling::Sized { counted, .. } => {
+                let Some((party, edit)) = self.resume_edit(&id) else { return };
+                let Err(reason) = self.place_as_sized(party, &edit, counted, out) else { return };
                 self.submit(Entry::End { market: edit.order.limit.market, order: *order }, out);
+                self.trading.edits.put(id, edit);
+                self.actions.go_on(order, Stage::Ending);
+                Refusal { reason, is_clear: false }
             }
-        }
+            Ruling::Ended(Ending::Refused(reason)) => Refusal { reason, is_clear },
+            Ruling::Ended(Ending::Closed(cause)) => Refusal { reason: cause.reason(), is_clear },
+            Ruling::Ended(_) | Ruling::Rests | Ruling::Passed(_) | Ruling::Aside => return,
+        };
+        self.trading.edits.leave_book(&id, refusal);
     }
 
-    /// Says whether only the reductions that overtook a replacement have left it nothing. They are then
-    /// answered as the cancels that they have been (O10).
-    fn note_cut(&mut self, party: Party, edit: &Edit, old: Option<Replaced>) -> bool {
+    /// Whether only the reductions that overtook a replacement have left it nothing.
+    fn is_cut(&self, party: Party, edit: &Edit, old: Replaced) -> bool {
         let Limit { market, lots, .. } = edit.order.limit;
-        let Some(counted) = old.map(|old| old.counted).filter(|counted| *counted < lots) else {
-            return false;
-        };
-        let early = self.trading.early.of_mut(((&party.order).into(), party.owner));
-        early
-            .iter_mut()
-            .for_each(|cut| cut.has_cancelled = cut.market == market && cut.lots <= counted);
-        early.iter().any(|cut| cut.has_cancelled)
+        let early = self.trading.early.of(((&party.order).into(), party.owner));
+        old.counted < lots
+            && early.iter().any(|cut| cut.market == market && cut.lots <= old.counted)
     }
 
     /// The book may count more than this group does, if a fill has failed here that it thinks open. It
@@ -115,12 +105,13 @@ impl Exchange {
         &mut self,
         party: Party,
         edit: &Edit,
-        (old, counted): (Option<Replaced>, u64),
+        counted: Lots,
         out: &mut Output,
     ) -> Verdict {
-        let old = old.ok_or(Reason::NothingToReplace)?;
-        let counted = if edit.counts_picks { counted } else { 0 };
-        if counted < old.counted {
+        let old = self.replaced_by(edit, None).ok_or(Reason::NothingToReplace)?;
+        let (counted, least) =
+            if edit.counts_picks { (counted, old.counted + old.reserved) } else { (0, 0) };
+        if counted < least {
             return Err(Reason::InDoubt);
         } else if self.cx.check_open(edit.order.limit.market) == Err(Reason::MarketDelisted) {
             return Err(Reason::MarketDelisted);
@@ -134,8 +125,8 @@ impl Exchange {
             self.check_stops(&party.owner, &action, Signing { serial, seen })?;
         }
         // An ioc frees what it does not fill, so it may be larger here than in its book.
-        let counted = if edit.order.tif == TimeInForce::Ioc { old.counted } else { counted };
-        self.escrow_edit(party, edit, Replaced { counted, ..old }, out)?;
+        let counted = if edit.order.tif == TimeInForce::Ioc { least } else { counted };
+        self.escrow_edit(party, edit, (old, counted), out)?;
         let Some(slot) = self.offers.find(&key) else { return Ok(()) };
         if is_stopped {
             self.offers.update(slot, |offer| offer.activity_mut().entered = Some(edit.entered));
@@ -147,19 +138,51 @@ impl Exchange {
         Ok(())
     }
 
-    /// The book has done the entry of the replacement `id`. One that is still unplaced is placed now, if
-    /// that was only an end.
+    /// The book has done the entry of the replacement `id`. One that is still unplaced goes on once its old
+    /// order has ended.
     pub(super) fn finish_edit(&mut self, id: Key, out: &mut Output) {
-        let outside = self.trading.edits.get(&id).filter(|edit| !edit.is_in_book);
-        if let Some(slot) = outside.and_then(|edit| self.offers.find(&edit.old)) {
+        let Some(edit) = self.trading.edits.get(&id) else { return };
+        let (old, was_an_end) = (edit.old, !edit.is_in_book && edit.refusal.is_none());
+        if let Some(slot) = self.offers.find(&old).filter(|_| was_an_end) {
             self.vacate_for(id, slot, out);
         }
-        let Some((party, edit, old)) = self.resume_edit(&id) else { return };
-        let placed = match old.filter(|_| !edit.is_in_book) {
-            Some(old) => self.place_afresh(party, &edit, old, out),
-            None => Err(Reason::NothingToReplace),
+        let edit = self.trading.edits.get(&id).expect("nothing has concluded it");
+        let has_vacated = edit.vacated.is_some();
+        if edit.is_in_book {
+            let refusal = Refusal { reason: Reason::NothingToReplace, is_clear: false };
+            self.trading.edits.leave_book(&id, refusal);
+        }
+        if !(has_vacated && self.await_count(old, id)) {
+            self.conclude_edit(id, None, out);
+        }
+    }
+
+    /// Places a replacement that its book has not placed, unless the book's reason still holds.
+    pub(super) fn conclude_edit(&mut self, id: Key, old_row: Option<&Offer>, out: &mut Output) {
+        let Some((party, edit)) = self.resume_edit(&id) else { return };
+        let Some((old, vacated)) = self.replaced_by(&edit, old_row).zip(edit.vacated) else {
+            self.refuse(party, Reason::NothingToReplace, out);
+            return self.answer_watchers(&party.order, out);
         };
-        if let Err(reason) = placed {
+        let has_all_traded = old.filled >= vacated.old.filled + vacated.old.reserved
+            && (!edit.counts_picks || old.counted >= vacated.old.counted + old.filled);
+        let verdict = match edit.refusal.map(|it| (it.reason, it.is_clear)) {
+            Some((Reason::AlreadyFilled | Reason::NothingToReplace, is_clear))
+                if !has_all_traded =>
+            {
+                if is_clear {
+                    Ok(())
+                } else {
+                    Err(Reason::Contended)
+                }
+            }
+            Some((Reason::AlreadyFilled, _)) if self.is_cut(party, &edit, old) => {
+                Err(Reason::CancelledFirst)
+            }
+            None | Some((Reason::InsufficientFunds | Reason::InDoubt, true)) => Ok(()),
+            Some((reason, _)) => Err(reason),
+        };
+        if let Err(reason) = verdict.and_then(|()| self.place_afresh(party, &edit, old, out)) {
             self.leave_unplaced(party, old, reason, out);
         }
     }
@@ -177,6 +200,8 @@ impl Exchange {
             return Err(Reason::CancelledFirst);
         } else if edit.is_stopped {
             return Err(Reason::Stopped);
+        } else if edit.counts_picks && old.reserved > 0 {
+            return Err(Reason::InDoubt);
         }
         self.check_stops(
             &party.owner,
@@ -193,20 +218,21 @@ impl Exchange {
             &action,
         )?;
         self.book_admits(&order.limit, order.tif != TimeInForce::Ioc)?;
-        self.escrow_edit(party, edit, old, out)?;
+        self.escrow_edit(party, edit, (old, old.counted), out)?;
         self.enter_order(&party.order, manner.is_quote, out);
         Ok(())
     }
 
-    /// Gives a replacement its row and its receipt, and runs the reductions that overtook it.
+    /// Gives a replacement its row and its receipt, less the lots that are `counted`, and runs the reductions
+    /// that overtook it.
     fn escrow_edit(
         &mut self,
         party: Party,
         edit: &Edit,
-        old: Replaced,
+        (old, counted): (Replaced, Lots),
         out: &mut Output,
     ) -> Verdict {
-        let lots = edit.order.limit.lots.checked_sub(old.counted).filter(|lots| *lots > 0);
+        let lots = edit.order.limit.lots.checked_sub(counted).filter(|lots| *lots > 0);
         let limit = Limit { lots: lots.ok_or(Reason::AlreadyFilled)?, ..edit.order.limit };
         let order = Order { limit, ..edit.order };
         let cost = money::escrow(&self.cx.genesis, &limit, order.fee.as_ref());
@@ -215,16 +241,20 @@ impl Exchange {
         self.accounts.funded(&party.owner, cost.saturating_add(bond).saturating_add(promised))?;
         let slot =
             self.escrow_order((party, edit.owner), (&order, None), (cost, bond), edit.manner, out);
-        if old.counted > 0 || edit.is_cancelling {
+        if counted > 0 || edit.is_cancelling {
             self.offers.update(slot, |offer| {
-                offer.activity_mut().counted = old.counted;
+                offer.activity_mut().counted = counted;
                 if edit.is_cancelling {
                     offer.flags.cancel();
                 }
             });
         }
+        let awaits_count = counted > 0 && self.await_count(edit.old, (&party.order).into());
         let arrival = self.trading.arrivals.get_mut(slot).expect("it has just arrived");
-        arrival.effects.replaced = Some(old);
+        (arrival.effects.replaced, arrival.awaits_count) = (Some(old), awaits_count);
+        if !awaits_count && counted > old.counted {
+            self.recount(slot, old, out);
+        }
         match order.tif {
             TimeInForce::Ioc => self.dismiss_reductions(party, out),
             _ => self.reduce_on_arrival(party, limit.market, out),
@@ -232,26 +262,16 @@ impl Exchange {
         Ok(())
     }
 
-    /// Answers a replacement that places nothing. It is refused only if it has ended no order (O10).
-    fn leave_unplaced(
-        &mut self,
-        party: Party,
-        old: Option<Replaced>,
-        reason: Reason,
-        out: &mut Output,
-    ) {
+    /// Answers a replacement that has ended its old order, and places nothing (O10).
+    fn leave_unplaced(&mut self, party: Party, old: Replaced, reason: Reason, out: &mut Output) {
         let Party { order: id, owner } = party;
-        if old.is_some() {
-            let receipt = Escrowed { id, owner, amount: 0, offer: None, claiming: true };
-            let receipt = out.push(Record::Escrowed(receipt));
-            let fills = Vec::from_iter(SideEffects::new(old).tell(party, out));
-            let reason = Some(reason);
-            let completed = Completed { id, owner, receipt, fills, filled: 0, resting: 0, reason };
-            self.actions.answer(&id, Record::Completed(completed), 0, out);
-            self.dismiss_reductions(party, out);
-        } else {
-            self.refuse(party, Reason::NothingToReplace, out);
-        }
+        let receipt = Escrowed { id, owner, amount: 0, offer: None, claiming: true };
+        let receipt = out.push(Record::Escrowed(receipt));
+        let fills = Vec::from_iter(SideEffects::new(Some(old)).tell(party, out));
+        let reason = Some(reason);
+        let completed = Completed { id, owner, receipt, fills, filled: 0, resting: 0, reason };
+        self.actions.answer(&id, Record::Completed(completed), 0, out);
+        self.dismiss_reductions(party, out);
         self.answer_watchers(&id, out);
     }
 

@@ -309,6 +309,7 @@ fn a_second_key_waits_for_plain_trades_too() {
         let owner = fixture::trader_key(1).public();
         let party = Party { order: ActionId::new(OTHER, 0, &owner, 0), owner };
         let order = book::Placing {
+            date: 0,
             party,
             signer: KeyMark::OWNER,
             serial: Default::default(),

@@ -9,10 +9,9 @@ use super::{
 use crate::world::{Sent, World};
 use anyhow::{Result, ensure};
 use harbourline_client::{Answer, Outcome};
-use harbourline_types::book::{Picks, Reply};
 use harbourline_types::{
-    Action, ActionId, CloseCause, Completed, Effects, Envelope, FillStage, GroupId, Limit, Lots,
-    Message, Order, Reason, Record, RecordRef, Step,
+    Action, ActionId, CloseCause, Effects, FillStage, GroupId, Limit, Lots, Order, Record,
+    RecordRef,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -79,43 +78,12 @@ fn filled(records: &Records) -> BTreeMap<ActionId, Lots> {
     filled
 }
 
-/// What its keeper has picked of each order.
-fn picked(world: &World, records: &Records) -> BTreeMap<ActionId, Lots> {
-    let (genesis, mut by_message) = (&world.plan.network.genesis, BTreeMap::new());
-    for (at, _, record) in records {
-        let Record::Sent(Envelope { sequence, to, message, .. }) = record else { continue };
-        let of_reply = |reply: &Reply| match reply {
-            Reply::Picked(_, Picks { taker, picks, .. }) => {
-                picks.iter().map(|pick| (*taker, pick.maker, pick.lots)).collect()
-            }
-            Reply::Swept(swept) => {
-                swept.picks.iter().map(|(_, it)| (swept.party.order, it.maker, it.lots)).collect()
-            }
-            _ => Vec::new(),
-        };
-        let picks: Vec<_> = match message {
-            Message::Replies(said) => said.replies.iter().flat_map(of_reply).collect(),
-            Message::Fill(_, Step::Granted(trades)) => {
-                let kept = trades.iter().filter(|it| genesis.pair(it.market).base == at.group);
-                kept.map(|it| (it.claimant.order, it.offer.order, it.lots)).collect()
-            }
-            _ => continue,
-        };
-        by_message.insert((at.group, *to, *sequence), picks);
-    }
-    let mut picked = BTreeMap::new();
-    for (taker, maker, lots) in by_message.into_values().flatten() {
-        [taker, maker].into_iter().for_each(|order| *picked.entry(order).or_default() += lots);
-    }
-    picked
-}
-
 fn check_replacements(
     world: &World,
     answered: &[(&Sent, &Answer)],
     records: &Records,
 ) -> Result<()> {
-    let (filled, picked) = (filled(records), picked(world, records));
+    let filled = filled(records);
     let filled = |order: &ActionId| filled.get(order).copied().unwrap_or(0);
     let replaced_by =
         |new: &ActionId| placed(world.sent.iter().find(|sent| sent.id == *new)?)?.replaces;
@@ -138,22 +106,7 @@ fn check_replacements(
         let (own, left) = (filled(&sent.id), limit.lots.saturating_sub(earlier));
         ensure!(own <= left, "{} fills {own}, and those that it replaced {earlier}", sent.id);
         let counted = effects(answer).and_then(|it| it.replaced).map_or(0, |it| it.counted);
-        // D16: a book counts picks, and a replacement does not grow if their fill then fails.
-        let chain = std::iter::successors(Some(old), replaced_by);
-        let most = earlier.max(chain.filter_map(|id| picked.get(&id)).sum());
-        // D18: one that is not placed for want of a ruling counts all that its old order's claim holds.
-        let is_alone = matches!(
-            answer.record,
-            Record::Completed(Completed {
-                reason: Some(Reason::GroupUnreachable),
-                filled: 0,
-                resting: 0,
-                ..
-            })
-        );
-        let held = effects(answer).and_then(|it| it.replaced).map_or(0, |it| it.reserved);
-        let most = most + if is_alone { held } else { 0 };
-        ensure!(counted <= most, "{} counts {counted}, and {most} were picked", sent.id);
+        ensure!(counted <= earlier, "{} counts {counted}, and {earlier} have traded", sent.id);
     }
     Ok(())
 }

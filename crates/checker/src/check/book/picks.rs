@@ -239,15 +239,14 @@ pub fn holds_are_kept(view: &View, tally: &mut Tally) {
         };
         holds.retain(|key, _| waiter_of(key).is_some_and(|it| is_undisturbed(book, it)));
         match *happening {
-            Happening::Moves(&Move::Waits(id)) => {
-                let is_it =
-                    |it: &&Waiter| it.entry.placing().is_some_and(|it| it.party.order == id);
-                let waiter = book.waiters.values().find(is_it);
+            Happening::Moves(&Move::Waits { ticket, holds: does_hold }) => {
+                holds.remove(&(book.market, ticket));
+                let is_new = |it: &&Waiter| it.entered.step + 1 == book.now.step;
+                let waiter = book.waiters.get(&ticket).filter(is_new).filter(|_| does_hold);
                 holds.extend(
                     waiter.and_then(|it| Some(((book.market, it.ticket), hold(book, it)?))),
                 );
             }
-            Happening::Moves(&Move::Holds(ticket)) => _ = holds.remove(&(book.market, ticket)),
             Happening::Runs(_, picks) | Happening::Uncrosses(_, picks) => {
                 for (key, held) in &holds {
                     let holder = &book.waiters[&key.1];

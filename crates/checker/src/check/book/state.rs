@@ -365,7 +365,7 @@ impl<'a> Book<'a> {
             Move::Down(reason) => self.down = Some(reason),
             Move::Up => self.down = None,
             Move::Heard(question) => self.heard = question,
-            Move::Released(_) | Move::Holds(_) | Move::Swept { .. } | Move::Waits(_) => {}
+            Move::Released(_) | Move::Waits { .. } | Move::Swept { .. } | Move::Uncrosses => {}
         }
     }
 

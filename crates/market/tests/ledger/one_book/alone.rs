@@ -29,7 +29,7 @@ fn a_group_that_is_cut_off_releases_every_offer_that_no_open_fill_holds() {
         |order| Action::Cancel { order },
         |_| Action::CancelAll { market: None },
         |_| Action::CancelAllAfter { after_ms: Some(0) },
-        |order| Action::Reduce { order, market: MarketId(0), lots: 4 },
+        |order| Action::Reduce { order, market: MarketId(0), lots: 2 },
         |old| Action::Place(Order { replaces: Some(old), ..Order::new(buy(99, 10), Gtc) }),
     ];
     for (way, end) in ends.into_iter().enumerate() {

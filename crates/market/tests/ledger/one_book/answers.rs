@@ -400,8 +400,7 @@ fn a_take_of_an_ask_of_another_market_is_not_told_that_it_is_gone() {
 }
 
 #[test]
-#[should_panic(expected = "it is still there")]
-fn known_issue_a_take_of_a_bid_of_another_market_is_told_that_it_is_gone() {
+fn a_take_of_a_bid_of_another_market_is_told_so() {
     let mut s = script(3, 2);
     let bid = s.rest(0, on(1, buy(100, 1)));
     let take = s.take(1, on(2, sell(100, 1)), bid);

@@ -77,7 +77,7 @@ fn an_edit_that_rests_is_answered_by_its_receipt_in_three_commits_and_needs_no_m
 }
 
 #[test]
-fn it_counts_what_is_picked_until_its_turn_though_that_has_yet_to_settle() {
+fn it_counts_what_is_picked_until_its_turn_and_is_answered_once_that_has_settled() {
     for (side, taken) in SIDES.into_iter().flat_map(|side| [3, 8, 10].map(|taken| (side, taken))) {
         let mut s = delaying((2, 2), DELAY);
         let old = s.rest(0, quote(side, 0, 10));
@@ -90,7 +90,7 @@ fn it_counts_what_is_picked_until_its_turn_though_that_has_yet_to_settle() {
         let (_, resting, reason) = told(&mut s, new);
         assert_eq!((resting, reason.is_some()), (8_u64.saturating_sub(taken), taken >= 8));
         let was = replaced(&s, new).unwrap();
-        assert_eq!((was.filled, was.reserved, was.counted), (0, taken, taken), "{side:?}");
+        assert_eq!((was.filled, was.reserved, was.counted), (taken, 0, taken), "{side:?}");
         assert_eq!(on_offer(&mut s, side), resting);
         s.finish();
         assert_eq!(s.closed(old), Some((CloseCause::Replaced, taken, 10 - taken)));
@@ -269,7 +269,7 @@ fn a_reduction_that_is_done_as_its_order_fills_is_not_told_that_the_order_rests(
 }
 
 #[test]
-fn an_edit_counts_a_fill_in_doubt_and_does_not_grow_if_that_fails() {
+fn an_edit_is_not_placed_while_a_fill_of_its_old_offer_is_in_doubt() {
     for is_stopped in [false, true] {
         let mut s = delaying((2, 2), FENCED);
         let old = s.rest(0, sell(100, 10));
@@ -279,10 +279,80 @@ fn an_edit_counts_a_fill_in_doubt_and_does_not_grow_if_that_fails() {
         let new = edit(&mut s, old, (sell(101, 10), Gtc), None);
         s.run_for(100);
         is_stopped.then(|| s.act(0, BASE, Action::CancelAll { market: None }));
-        assert_eq!(told(&mut s, new), (0, 6, None));
+        assert_eq!(told(&mut s, new), (0, 0, Some(Reason::InDoubt)));
+        assert_eq!(replaced(&s, new).map(|old| (old.reserved, old.counted)), Some((4, 0)));
         s.run_for(3_000);
         s.finish();
-        assert_eq!(s.holds(0, BASE).1, if is_stopped { 0 } else { 60 });
+        assert_eq!(s.holds(0, BASE).1, 0);
+    }
+}
+
+/// The cut begins between the pick and its settlement, at each moment around the edit's turn.
+#[test]
+fn no_chain_of_edits_counts_a_pick_that_does_not_trade() {
+    let mut ends = Vec::new();
+    for (side, size, lead) in SIDES
+        .into_iter()
+        .flat_map(|side| [4, 6, 10].map(|size| (side, size)))
+        .flat_map(|(side, size)| (0..12).map(move |lead| (side, size, lead)))
+    {
+        let mut s = delaying((5, 2), FENCED);
+        let old = s.rest(0, quote(side, 0, 10));
+        (side == Side::Buy).then(|| take(&mut s, side, 6));
+        let first = edit(&mut s, old, (quote(side, 1, size), Gtc), None);
+        let second = edit(&mut s, first, (quote(side, 2, size), Gtc), None);
+        s.run_for(5);
+        take(&mut s, side, if side == Side::Buy { 1 } else { 6 });
+        s.run_for(lead);
+        s.deaf.insert(if side == Side::Buy { BASE } else { QUOTE });
+        s.run_for(6_000);
+        s.deaf.clear();
+        s.finish();
+        let traded: Lots = s.settled(BASE).iter().map(|trade| trade.lots).sum();
+        for id in [first, second] {
+            assert!(
+                replaced(&s, id).map_or(0, |old| old.counted) <= traded,
+                "{side:?} {size} {lead}"
+            );
+        }
+        let rests = on_offer(&mut s, side);
+        assert!(rests == 0 || rests + traded == size, "{side:?} {size} {lead}: {rests}");
+        ends.extend(s.closed(second).map(|(cause, ..)| cause));
+    }
+    assert!(ends.contains(&CloseCause::Contended), "{ends:?}");
+}
+
+#[test]
+fn a_later_edit_of_a_batch_gets_the_funds_that_the_first_was_promised_and_did_not_need() {
+    for side in SIDES {
+        let mut s = delaying((2, 2), DELAY);
+        let olds = [5, 0].map(|behind| s.rest(0, quote(side, behind, 10)));
+        spend_all_but(&mut s, olds[0].group, if side == Side::Sell { 40 } else { 400 });
+        let edits = [(olds[0], 5), (olds[1], 0)].map(|(old, behind)| {
+            edit(&mut s, old, (quote(side, behind, 10), Gtc), Some(Extra::FullSize))
+        });
+        s.run_for(50);
+        take(&mut s, side, 3);
+        assert_eq!(edits.map(|id| told(&mut s, id)), [(0, 10, None); 2]);
+        assert_eq!(on_offer(&mut s, side), 20);
+        s.finish();
+    }
+}
+
+#[test]
+fn a_bid_is_reduced_while_its_keeper_is_away_and_ends_only_if_that_had_picked_all_that_is_left() {
+    for (lots, picked, left) in [(10, 0, 10), (10, 10, 10), (4, 0, 4), (4, 3, 4), (4, 6, 0)] {
+        let mut s = delaying((2, 2), FENCED);
+        let order = s.rest(0, buy(100, 10));
+        s.deaf.insert(QUOTE);
+        (picked > 0).then(|| take(&mut s, Side::Buy, picked));
+        let cut = s.act(0, QUOTE, Action::Reduce { order, market: MarketId(0), lots });
+        assert!(matches!(s.answer(cut), Record::Reduced(it) if it.released == 10 - lots));
+        s.run_for(3_000);
+        s.deaf.clear();
+        s.finish();
+        assert_eq!((s.trades, s.holds(0, QUOTE).1), (0, 100 * left), "{lots}, {picked}");
+        assert_eq!(on_offer(&mut s, Side::Buy), left);
     }
 }
 
@@ -347,26 +417,21 @@ fn an_edit_into_another_market_ends_its_old_offer_first_and_can_be_taken_back_me
 }
 
 #[test]
-fn a_sender_that_goes_alone_ends_an_offer_whose_edit_or_reduction_is_under_way() {
-    for is_edit in [true, false] {
-        let mut s = delaying((2, 2), FENCED);
-        let order = s.rest(0, buy(100, 10));
-        // The keeper does it, and the sender never hears so.
-        s.deaf.insert(QUOTE);
-        let reduction = Action::Reduce { order, market: MarketId(0), lots: 4 };
-        let id =
-            s.act(0, QUOTE, if is_edit { replacing(order, buy(99, 10), Gtc) } else { reduction });
-        match s.answer(id) {
-            Record::Completed(done) => assert_eq!(done.reason, Some(Reason::GroupUnreachable)),
-            other => assert!(!is_edit && matches!(other, Record::Closed(_)), "{other:?}"),
-        }
-        assert_eq!(s.holds(0, QUOTE), (0, 0));
-        s.deaf.clear();
-        s.run_for(3_000);
-        assert_eq!(on_offer(&mut s, Side::Buy), 0);
-        s.finish();
-        assert_eq!(s.claims, 0, "the book has lost both orders");
-    }
+fn a_sender_that_goes_alone_ends_an_offer_whose_edit_is_under_way() {
+    let mut s = delaying((2, 2), FENCED);
+    let order = s.rest(0, buy(100, 10));
+    // The keeper does it, and the sender never hears so.
+    s.deaf.insert(QUOTE);
+    let id = s.act(0, QUOTE, replacing(order, buy(99, 10), Gtc));
+    assert_eq!(told(&mut s, id), (0, 0, Some(Reason::GroupUnreachable)));
+    assert_eq!(s.holds(0, QUOTE), (0, 0));
+    s.deaf.clear();
+    s.run_for(3_000);
+    assert_eq!(on_offer(&mut s, Side::Buy), 0);
+    s.finish();
+    let is_pick = |it: &book::Move| matches!(it, book::Move::Bound { .. });
+    let has_picked = |it: &Record| matches!(it, Record::Ran(ran) if ran.moves.iter().any(is_pick));
+    assert!(!s.records(BASE).any(has_picked), "the book has lost both orders");
 }
 
 #[test]

@@ -324,7 +324,8 @@ fn lie(liar: &mut Liar, rng: &mut ChaCha8Rng, orders: &[ActionId]) {
             let rulings = [
                 Ruling::Rests,
                 Ruling::Sized { lots: number(rng, 1..20), counted: number(rng, 0..3) },
-                Ruling::Displaced(order(rng)),
+                Ruling::Passed(order(rng)),
+                Ruling::Aside,
                 Ruling::Ended(Ending::Ran),
                 Ruling::Ended(Ending::Entry(entry)),
                 Ruling::Ended(Ending::Closed(CloseCause::Cancel(order(rng)))),

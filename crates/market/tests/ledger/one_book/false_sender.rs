@@ -29,7 +29,17 @@ fn bid(number: u64, limit: Limit, tif: TimeInForce) -> Placing {
     let order = ActionId::new(QUOTE, 0, &account(9), number);
     let (party, serial) = (Party { order, owner: account(9) }, Serial::default());
     let signer = KeyMark::OWNER;
-    Placing { party, signer, serial, limit, counted: 0, tif, expires_at: None, named: None }
+    Placing {
+        party,
+        signer,
+        serial,
+        limit,
+        counted: 0,
+        tif,
+        expires_at: None,
+        named: None,
+        date: 0,
+    }
 }
 
 fn place(order: Placing) -> Entry {

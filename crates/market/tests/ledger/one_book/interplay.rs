@@ -124,8 +124,7 @@ fn known_issue_a_failing_sweep_of_a_third_home_costs_a_seller_its_trade() {
 }
 
 #[test]
-#[should_panic(expected = "nothing has traded")]
-fn known_issue_an_edit_counts_for_good_the_picks_of_a_fill_that_then_aborts() {
+fn an_edit_in_a_cut_counts_no_picks_of_a_fill_that_then_aborts() {
     let mut s = delaying(5, 500);
     let old = s.rest(0, sell(100, 10));
     s.deaf.insert(QUOTE);
@@ -135,13 +134,12 @@ fn known_issue_an_edit_counts_for_good_the_picks_of_a_fill_that_then_aborts() {
     s.run_for(3_500);
     s.deaf.clear();
     s.finish();
-    let Record::Completed(done) = s.answer(new) else { panic!() };
-    assert!(s.trades > 0 || done.resting == 10, "nothing has traded");
+    assert!(matches!(s.answer(new), Record::Escrowed(it) if it.offer == Some(sell(101, 10))));
+    assert_eq!(s.trades, 0);
 }
 
 #[test]
-#[should_panic(expected = "it crossed nothing when it was saved")]
-fn known_issue_an_ask_that_comes_during_a_cut_ends_an_earlier_post_only_bid() {
+fn an_ask_that_comes_during_a_cut_takes_an_earlier_post_only_bid() {
     let mut s = script(5, 3);
     cut_off_keeper(&mut s);
     let bid = s.place(0, buy(100, 1), TimeInForce::PostOnly);
@@ -150,4 +148,67 @@ fn known_issue_an_ask_that_comes_during_a_cut_ends_an_earlier_post_only_bid() {
     s.rest(1, sell(100, 1));
     s.finish();
     assert_eq!(s.trades, 1, "it crossed nothing when it was saved");
+}
+
+#[test]
+fn a_seller_is_not_told_that_nothing_is_there_by_a_keeper_that_has_yet_to_notice_a_cut() {
+    let mut s = script(2, 3);
+    s.deaf.insert(BASE);
+    let bid = s.place(0, buy(100, 1), Gtc);
+    s.answer(bid);
+    let sales = [
+        s.take(1, sell(100, 1), bid),
+        s.place(1, sell(100, 1), Ioc),
+        s.place(1, sell(100, 1), Fok),
+    ];
+    s.run_for(100);
+    assert!(sales.iter().all(|sale| !s.answers.contains_key(sale)), "the keeper has noticed");
+    s.deaf.clear();
+    assert_eq!(sales.map(|sale| s.outcome(sale)), [Err(Reason::GroupUnreachable); 3]);
+    s.finish();
+}
+
+#[test]
+fn a_take_that_overtakes_a_quote_is_told_to_try_again() {
+    let mut s = script(2, 3);
+    let mut request = s.request(0, QUOTE, vec![Action::Place(Order::new(buy(100, 1), Gtc))]);
+    request.extras.push((0, Extra::Quote));
+    let bid = s.submit(0, &request);
+    let take = s.take(1, sell(100, 1), bid);
+    assert_eq!(s.outcome(take), Err(Reason::Contended));
+    s.finish();
+}
+
+#[test]
+fn a_gtc_bid_that_is_answered_in_a_cut_has_ended_no_ask_that_its_answer_leaves_out() {
+    let mut s = script(5, 3);
+    let ask = s.rest(0, sell(100, 1));
+    let bid = s.place(0, buy(100, 1), Gtc);
+    s.run_for(7);
+    s.apart.insert((BASE, QUOTE));
+    assert!(
+        matches!(s.answer(bid), Record::Completed(it) if it.fills.is_empty() && it.resting == 1)
+    );
+    assert_eq!(s.closed(ask), None);
+    s.finish();
+    assert_eq!(s.closed(ask), Some((CloseCause::SelfTrade, 0, 1)));
+}
+
+#[test]
+fn an_order_that_is_taken_and_closed_before_its_answer_counts_only_the_trades_that_it_lists() {
+    let mut seen = 0;
+    for lead in 0..12 {
+        let mut s = delaying(2, 3);
+        s.rest(1, sell(100, 1));
+        let bid = s.place(0, buy(100, 5), Gtc);
+        s.run_for(lead);
+        s.place(2, sell(100, 2), Ioc);
+        s.cancel(0, bid);
+        s.finish();
+        let facts = super::client::Client::of(&s).answer(bid).facts;
+        let Record::Completed(done) = s.answer(bid) else { panic!() };
+        assert_eq!(done.filled, facts.trades.iter().map(|it| it.lots).sum::<Lots>(), "{lead}");
+        seen += usize::from(s.closed(bid).is_some_and(|(_, filled, _)| filled > done.filled));
+    }
+    assert!(seen > 0);
 }

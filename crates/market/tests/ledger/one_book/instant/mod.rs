@@ -64,13 +64,20 @@ fn few_races_are_explained_once_a_lot_is_taken_from_their_trades() {
 }
 
 #[test]
-#[should_panic(expected = "nothing explains")]
-fn known_issue_a_plain_order_holds_lots_while_an_edit_holds_an_offer_of_its_owners() {
-    needs_exception(1_006_605);
+fn a_plain_order_holds_nothing_while_an_edit_holds_an_offer_of_its_owners() {
+    for seed in [1_006_605, 1_014_455, 1_037_150, 1_043_947, 1_054_449] {
+        needs_exception(seed);
+    }
 }
 
 #[test]
-#[should_panic(expected = "nothing explains")]
-fn known_issue_a_reduction_that_overtakes_and_shrinks_an_edit_is_refused() {
+fn a_reduction_that_overtakes_and_shrinks_an_edit_is_not_refused() {
     needs_exception(1_011_035);
+}
+
+#[test]
+fn a_take_waits_for_an_edit_that_has_come_to_hold_its_offer() {
+    for seed in [2_001_396, 2_006_072, 2_007_386] {
+        needs_exception(seed);
+    }
 }

@@ -1,0 +1,69 @@
+//! Clears a book whose best bid and ask cross, since lots have come back or it has been down (D16).
+//!
+//! The later of the two takes. Orders that came to rest while the book was down do so in the order of their
+//! dates, as if it had been up: each is first *parked*, out of its queue, and they come back earliest first.
+
+use crate::orders::Slot;
+use crate::{Book, CALL, Event, PORTION};
+use harbourline_types::book::Ending;
+use harbourline_types::{CloseCause, Side, TimeInForce};
+
+impl Book {
+    /// The best bid and ask, the later first, if they cross and may trade.
+    pub(crate) fn crossing(&self) -> Option<(Slot, Slot)> {
+        let (bid, ask) = (self.orders.best(Side::Buy)?, self.orders.best(Side::Sell)?);
+        let is_crossed = self.orders[bid].price >= self.orders[ask].price;
+        let is_later = self.orders[bid].turn() > self.orders[ask].turn();
+        let pair = if is_later { (bid, ask) } else { (ask, bid) };
+        (is_crossed && self.state.down.is_none()).then_some(pair)
+    }
+
+    /// The next to come back, unless the book is down.
+    pub(crate) fn first_parked(&self) -> Option<Slot> {
+        self.orders.first_parked().filter(|_| self.state.down.is_none())
+    }
+
+    pub(crate) fn uncross(&mut self) {
+        self.state.looks += 1;
+        let Some((later, earlier)) = self.crossing() else {
+            let slot = self.first_parked().expect("there is something to uncross");
+            if !self.close_if_dead(slot) {
+                self.emit(Event::Uncrosses);
+                self.orders.change(slot, |order| order.is_parked = false);
+            }
+            return;
+        };
+        self.emit(Event::Uncrosses);
+        let (taker, offer) = (self.orders[later], self.orders[earlier]);
+        if taker.is_untried {
+            self.orders.change(later, |order| (order.is_untried, order.is_parked) = (false, true));
+        } else if taker.tif == TimeInForce::PostOnly {
+            self.close(later, Ending::Closed(CloseCause::WouldTake));
+        } else if taker.owner != offer.owner {
+            self.take_across(later);
+        } else if self.may_end(&taker, &offer) {
+            self.pass(&taker, earlier);
+        } else {
+            self.close(later, Ending::Closed(CloseCause::SelfTrade));
+        }
+    }
+
+    /// The later of the best bid and ask takes, for as long as it is that.
+    fn take_across(&mut self, slot: Slot) {
+        let (taker, mut picks) = (self.orders[slot], Vec::new());
+        let most_looks = self.state.looks + 2 * CALL;
+        while picks.len() < PORTION && self.state.looks < most_looks {
+            if let Some(dead) = self.dead_top() {
+                self.withdraw(dead);
+                continue;
+            }
+            let is_next =
+                |pair: &(Slot, Slot)| pair.0 == slot && self.orders[pair.1].owner != taker.owner;
+            let Some((_, maker)) = self.crossing().filter(is_next) else { break };
+            let lots = self.orders[slot].free().min(self.orders[maker].free());
+            self.orders.change(slot, |order| order.pick(lots));
+            picks.push(self.pick_offer(maker, lots));
+        }
+        self.emit_picks(&taker, picks);
+    }
+}
