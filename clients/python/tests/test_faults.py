@@ -186,6 +186,21 @@ async def test_a_broker_cannot_read_a_sealed_order(trader: NewTrader, liar: Liar
     assert len({seal[sealers_key] for seal in seals if seal[7] == 32}) == 2
 
 
+async def test_a_key_keeps_its_sealer_unless_it_hides(dev: Dev, liar: Liar) -> None:
+    async def spy(request: web.Request) -> web.Response:
+        seal = base64.b64decode((await request.json())["seal"])
+        # A covered seal has its signer and content before the group, the epoch and the sealer.
+        sealers.append(seal[74:106] if seal[3] == 1 else seal[8:40])
+        return await liar.relay(request)
+
+    key, sealers = hl.Key.load(dev.key("carol")), list[bytes]()
+    liar.instead["/requests"] = spy
+    for hides in (False, False, True):
+        async with hl.Client(dev.network, [liar.url], key, seal=hides) as client:
+            await client.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
+    assert sealers[0] == sealers[1] != sealers[2]
+
+
 async def test_a_sealed_cancel_that_meets_load_goes_plain(trader: NewTrader, liar: Liar) -> None:
     async def refuse_seals(request: web.Request) -> web.Response:
         if "seal" in await request.json():
