@@ -3,7 +3,7 @@
 use harbourline_types::{Digest, Seat};
 
 use super::scenarios::{ALL, SOUND, healthy};
-use super::sealing::{block_on, last_round, sealing};
+use super::sealing::{block_on, last_round, logged, sealing};
 use super::world::{Conditions, World};
 use super::{MS, SECOND};
 use crate::block::{Entry, Head};
@@ -132,4 +132,22 @@ fn j7_a_holder_with_no_block_in_a_commit_counts_as_having_more_to_order() {
     world.settle(&[0, 1, 3], false);
     let (height, _) = world.checker.ordered[&number];
     assert!(world.checker.behind.contains(&(height, Seat(2))));
+}
+
+#[test]
+fn a_block_that_is_due_calls_for_the_inputs_that_are_held_and_then_carries_them() {
+    let mut world = sealing(1, Conditions::default());
+    let blocks = |world: &World| world.replica(1).status().counters.blocks_made;
+    let before = blocks(&world);
+    world.processes[1].replica.as_mut().unwrap().expect_inputs(true);
+    world.run_for(MS);
+    assert!(!world.replica(1).calls_for_inputs(), "no block is due");
+    world.submit(1, Urgency::Urgent);
+    world.run_for(MS);
+    assert!(world.replica(1).calls_for_inputs() && blocks(&world) == before);
+    world.processes[1].replica.as_mut().unwrap().expect_inputs(false);
+    world.submit(1, Urgency::Urgent);
+    world.settle(&ALL, false);
+    let is_both = |inputs: &[_]| inputs == [0, 1].map(super::toy::input);
+    assert!(logged(&world, 1).iter().any(|(_, inputs)| is_both(inputs)));
 }

@@ -44,7 +44,7 @@ pub fn forgery(world: &World) -> Input {
 }
 
 /// The blocks in the log of `p`.
-fn logged(world: &World, p: usize) -> Vec<(Head, Vec<Input>)> {
+pub fn logged(world: &World, p: usize) -> Vec<(Head, Vec<Input>)> {
     let entries = world.processes[p].disk.segments.values().flatten().filter_map(Entry::parse);
     let block = |(entry, payload): (Entry, Bytes)| match entry {
         Entry::Block(signed) => Some((signed.head, decode_inputs(&payload)?)),
@@ -325,4 +325,19 @@ fn a_liar_can_read_no_seal_that_does_not_run() {
         }
     }
     assert!(lost > 0);
+}
+
+#[test]
+fn j4_a_block_holds_1024_seals_and_no_more() {
+    let mut world = sealing(1, Conditions::default());
+    world.submit(0, Urgency::Urgent);
+    world.run_for(SECOND);
+    let seals = Vec::from_iter((0..1_025).map(|_| submit_sealed(&mut world, 0)));
+    world.settle(&ALL, false);
+    let count = |(_, inputs): &(_, Vec<Input>)| inputs.iter().map(Input::seal_slots).sum::<usize>();
+    assert!(logged(&world, 1).iter().map(count).max() > Some(1_000));
+    let input = |seal: &SignedSeal| Input::Sealed { seal: seal.clone().into(), broker: PeerId(0) };
+    let payload =
+        |count| Vec::from_iter(seals[..count].iter().flat_map(|it| codec::encode(&input(it))));
+    assert_eq!([1_024, 1_025].map(|count| decode_inputs(&payload(count)).is_some()), [true, false]);
 }
