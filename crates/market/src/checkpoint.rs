@@ -4,7 +4,6 @@ use crate::accounts::Accounts;
 use crate::accounts::chain::Unlisted;
 use crate::accounts::directory::Directory;
 use crate::actions::{Actions, SavedActions};
-use crate::book::offers::{Offers, SavedOffers, Stored};
 use crate::bounds::Room;
 use crate::citations::Citations;
 use crate::clocks::Clocks;
@@ -13,16 +12,15 @@ use crate::exchange::{Exchange, Origin};
 use crate::feeds::Feeds;
 use crate::keeper::Keeper;
 use crate::members::Members;
-use crate::purges::Purges;
+use crate::offers::{Offers, SavedOffers, Stored};
 use crate::salts::Salts;
 use crate::sender::Sender;
+use crate::stops::Purges;
 use crate::sweeps::Sweeps;
-use crate::sweeps::rivals::Rivals;
 use crate::tables::{Expiring, Keyed, Paged};
-use crate::takers::Takers;
 use crate::trading::Trading;
 use crate::upgrade::Upgrade;
-use crate::waits::{SavedWaits, Waits};
+use crate::waiting::Waits;
 use harbourline_commit::{Engine, State};
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
@@ -143,17 +141,15 @@ struct Head {
     clocks: Clocks,
     engine: State,
     listings: crate::Listings,
-    waits: SavedWaits,
+    waits: Waits,
     tidied: u32,
     actions: SavedActions,
     offers: SavedOffers,
-    takers: Takers,
     trading: Trading,
     /// Encoded already, since its books are too large to clone.
     keeper: Bytes,
     sender: Sender,
     sweeps: Sweeps,
-    rivals: Rivals,
     purges: Purges,
     unlisted: Unlisted,
     feeds: Feeds,
@@ -174,16 +170,14 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         clocks: ledger.cx.clocks.clone(),
         engine: ledger.cx.engine.state().clone(),
         listings: ledger.cx.listings.clone(),
-        waits: ledger.cx.waits.save(),
+        waits: ledger.cx.waits.clone(),
         tidied,
         actions,
         offers,
-        takers: ledger.takers.clone(),
         trading: ledger.trading.clone(),
         keeper,
         sender: ledger.sender.clone(),
         sweeps: ledger.sweeps.clone(),
-        rivals: ledger.rivals.clone(),
         purges: ledger.purges.clone(),
         unlisted: ledger.unlisted.clone(),
         feeds: ledger.feeds.clone(),
@@ -278,18 +272,16 @@ impl Parts {
             clocks: head.clocks,
             engine: Engine::restore(genesis.clone(), *group, head.engine),
             listings: head.listings,
-            waits: Waits::restore(head.waits),
+            waits: head.waits,
         };
         Exchange {
             accounts: accounts.restored(head.tidied),
             actions: actions.restored(head.actions),
             offers: Offers::new(&cx, offers, head.offers),
-            takers: head.takers.restored(),
             trading: head.trading,
             keeper,
             sender: head.sender,
-            sweeps: head.sweeps,
-            rivals: head.rivals,
+            sweeps: Sweeps { staked: head.sweeps.staked.restored(), ..head.sweeps },
             purges: head.purges,
             unlisted: head.unlisted,
             feeds: head.feeds,

@@ -1,7 +1,9 @@
-//! What this group has heard of the other groups' times, which may be minutes from its own (G5).
+//! What this group has heard of the other groups' times, which may be minutes from its own (G5). No trade
+//! is dated before a lock that it rests on (F2).
 
+use crate::context::Context;
 use crate::rows::Row;
-use harbourline_types::{GroupId, Header, Millis};
+use harbourline_types::{FillId, GroupId, Header, Leg, Millis, Open, Output, Reason, Trade};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -47,5 +49,25 @@ impl Clocks {
     pub fn is_behind(&self, other: GroupId, deadline: Millis, now: Millis) -> bool {
         self.heard.get(&other).is_some_and(|time| *time <= deadline)
             && now <= deadline.saturating_add(MOST_SKEW_MS)
+    }
+}
+
+impl Context {
+    /// Each payer's pledge has come by now. So the time is no earlier than the fill's locks in either
+    /// group of a trade, whichever clock is ahead (S5).
+    pub fn grant(&mut self, fill: FillId, mut trades: Vec<Trade>, out: &mut Output) {
+        let payers = trades.iter().map(|trade| self.market(trade.market).paying_group(trade.side));
+        let time = payers.map(|payer| self.clocks.after(payer, self.now)).max();
+        trades.iter_mut().for_each(|trade| trade.time = time);
+        self.engine.grant(fill, trades, out);
+    }
+
+    /// A trade that could not be dated after its payer's lock would settle behind that group's watermark.
+    pub fn check_datable(&self, open: &Open) -> Result<(), Reason> {
+        let payer = |leg: &Leg| self.market(leg.limit.market).paying_group(leg.limit.side);
+        match self.made_here(open).any(|leg| self.clocks.is_far_ahead(payer(leg), self.now)) {
+            true => Err(Reason::GroupUnreachable),
+            false => Ok(()),
+        }
     }
 }

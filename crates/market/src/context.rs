@@ -7,7 +7,7 @@ use crate::bounds::Room;
 use crate::citations::Citations;
 use crate::clocks::Clocks;
 use crate::money;
-use crate::waits::Waits;
+use crate::waiting::Waits;
 use harbourline_commit::Engine;
 use harbourline_types::{
     Action, ActionId, Atoms, Fee, Form, Genesis, GroupId, Input, Leg, Limit, Lots, MarketId,

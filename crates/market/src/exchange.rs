@@ -3,20 +3,17 @@
 use crate::accounts::Accounts;
 use crate::accounts::chain::Unlisted;
 use crate::actions::Actions;
-use crate::book::offer::{Offer, Slot};
-use crate::book::offers::Offers;
 use crate::bounds::Room;
 use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::keeper::Keeper;
 use crate::members::Members;
-use crate::purges::Purges;
+use crate::offers::{Offer, Offers, Slot};
 use crate::salts::Salts;
 use crate::sender::Sender;
 use crate::settlement::Settlement;
+use crate::stops::Purges;
 use crate::sweeps::Sweeps;
-use crate::sweeps::rivals::Rivals;
-use crate::takers::Takers;
 use crate::trading::Trading;
 use crate::upgrade::Upgrade;
 use crate::waiting::exposure::Exposures;
@@ -42,12 +39,10 @@ pub struct Exchange {
     pub(crate) accounts: Accounts,
     pub(crate) actions: Actions,
     pub(crate) offers: Offers,
-    pub(crate) takers: Takers,
     pub(crate) trading: Trading,
     pub(crate) keeper: Keeper,
     pub(crate) sender: Sender,
     pub(crate) sweeps: Sweeps,
-    pub(crate) rivals: Rivals,
     pub(crate) purges: Purges,
     pub(crate) feeds: Feeds,
     pub(crate) members: Members,
@@ -112,8 +107,8 @@ impl Exchange {
     }
 
     pub(crate) fn settlement(&mut self) -> Settlement<'_> {
-        let Exchange { cx, accounts, offers, takers, feeds, .. } = self;
-        Settlement { cx, accounts, offers, takers, tape: &mut feeds.tape }
+        let Exchange { cx, accounts, offers, sweeps, feeds, .. } = self;
+        Settlement { cx, accounts, offers, sweeps: &mut sweeps.staked, tape: &mut feeds.tape }
     }
 
     pub(crate) fn party(&self, slot: Slot) -> Party {

@@ -3,18 +3,18 @@
 
 use crate::accounts::AccountNo;
 use crate::actions::Stage;
-use crate::book::offer::Slot;
 use crate::exchange::Exchange;
-use crate::purges::Purges;
+use crate::offers::Slot;
+use crate::stops::Purges;
 use crate::tables::Key;
-use crate::waits::{ForEnd, ForOwner};
 use harbourline_types::{ActionId, Atoms, CloseCause, Lots};
 use std::collections::BTreeMap;
 
 impl Exchange {
     /// I1 and I2, on the rows that this commit has changed.
     pub(crate) fn assert_conserved(&mut self) {
-        let owed = self.offers.take_escrow_change().wrapping_add(self.takers.take_escrow_change());
+        let owed =
+            self.offers.take_escrow_change().wrapping_add(self.sweeps.staked.take_escrow_change());
         self.accounts.assert_conserved(owed);
     }
 
@@ -53,9 +53,9 @@ impl Exchange {
             }
         }
         assert!(reserved.is_empty(), "a fill holds an offer that has ended");
-        for (id, taker) in self.takers.iter() {
-            owed.entry(taker.owner).or_default().0 += taker.escrow(&self.cx);
-            if id.group == self.cx.group && !taker.answered {
+        for (id, sweep) in self.sweeps.staked.iter() {
+            owed.entry(sweep.owner).or_default().0 += sweep.escrow(&self.cx);
+            if id.group == self.cx.group && !sweep.answered {
                 find(id, Stage::Claiming);
             }
         }
@@ -66,8 +66,8 @@ impl Exchange {
         }
         self.accounts.assert_sound(&self.cx, owed);
         let mut recounted = self.purges.clone();
-        recounted.count_all_takers(&self.takers);
-        let counts = |purges: &Purges| Vec::from_iter(purges.all().map(|it| it.takers));
+        recounted.count_all_sweeps(&self.sweeps.staked);
+        let counts = |purges: &Purges| Vec::from_iter(purges.all().map(|it| it.sweeps));
         assert_eq!(
             counts(&self.purges),
             counts(&recounted),
@@ -79,13 +79,15 @@ impl Exchange {
         for id in self.trading.early.ids().chain(self.trading.errands.actions()) {
             find(&id.id(self.cx.group), Stage::Ending);
         }
-        for (ForEnd(order), cancel) in self.cx.waits.all() {
-            find(&cancel.order, Stage::Cancelling(order));
+        for (order, cancels) in &self.cx.waits.cancels {
+            cancels.iter().for_each(|cancel| find(&cancel.order, Stage::Cancelling(*order)));
         }
-        for (line, request) in self.cx.waits.all::<ForOwner>() {
-            let is_indexed = |(id, _): &(_, _)| self.cx.waits.action(line, id).is_some();
-            assert!(request.actions.iter().all(is_indexed), "a waiting action cannot be found");
-            request.actions.iter().for_each(|(id, _)| find(id, Stage::Waiting));
+        let requests = &self.cx.waits.requests;
+        for owner in requests.owners() {
+            for (id, _) in requests.of(&owner).flat_map(|(_, request)| &request.actions) {
+                assert!(requests.action(&owner, id).is_some(), "a waiting action cannot be found");
+                find(id, Stage::Waiting);
+            }
         }
         assert_eq!(
             found,

@@ -1,15 +1,17 @@
 //! The course of one commit, in the phases that `docs/protocol/orders.md` lists.
 
-use crate::checkpoint;
+use crate::admission::prefetch::Ahead;
 use crate::checkpoint::Parts;
 use crate::citations::Citations;
 use crate::exchange::{Exchange, Origin};
-use crate::orders::prefetch::Ahead;
-use crate::rows;
-use crate::waits::Timer;
+use crate::waiting::Timer;
+use crate::{checkpoint, rows};
+use harbourline_commit::Event;
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{Bytes, Input, Machine, Membership, Millis, Output, Record, Rules, Seat};
+use harbourline_types::{
+    Bytes, Input, Machine, Membership, Millis, Output, Reason, Record, Rules, Seat,
+};
 use std::borrow::Cow;
 
 /// Room made for a commit's records. Guesses: a request and its account's change, or what a
@@ -112,11 +114,51 @@ impl Exchange {
         }
     }
 
+    /// Acts on what the commit engine reports (F).
+    fn take_event(&mut self, event: Event, out: &mut Output) {
+        if !self.trading.carried.is_empty() {
+            self.follow_carried(&event, out);
+        }
+        match event {
+            Event::Entries { from, entries } => self.take_entries(from, *entries),
+            Event::Replies { from, replies } => self.take_replies(from, *replies, out),
+            Event::FundsWanted { fill, open } => self.fund_or_wait(fill, open, out),
+            // Anyone can make up a market's id, so nothing may be kept for one that this group never opened.
+            Event::GrantWanted { fill, open }
+                if self.cx.made_here(&open).any(|leg| !self.cx.serves(leg.limit.market)) =>
+            {
+                self.cx.engine.refuse(fill, Reason::UnknownMarket, out)
+            }
+            Event::GrantWanted { fill, open } if open.kind.sweep().is_some() => {
+                self.seek_grant(fill, &open, out)
+            }
+            Event::GrantWanted { fill, open } => self.expect_claim(fill, open, out),
+            Event::Note { from, fill, note } => self.take_sweep_note(from, fill, note),
+            Event::Certified(filled) => self.certify_sweep(filled, out),
+            Event::Settle { with, filled } if self.sweeps.has(filled.terms.fill) => {
+                self.settle_sweep(with, filled, out)
+            }
+            Event::Settle { with, filled } => self.settle_fill(with, filled, out),
+            Event::Release { fill, with, reason } if self.sweeps.has(fill) => {
+                self.release_sweep(fill, with, reason, out)
+            }
+            Event::Release { fill, with, reason } => self.release_fill(fill, with, reason),
+            Event::Ended { fill, aborted, held_ms, .. } => {
+                self.end_hold(fill, (aborted, held_ms), out);
+                self.end_attempt(fill, (aborted, held_ms), out);
+            }
+            Event::Newcomer { from, newcomer } => self.hear_of_newcomer(from, &newcomer, out),
+            Event::Fired { from, fired } => self.hear_of_firing(from, fired, out),
+            Event::Upgraded(group) => self.resume_admissions(group, out),
+            Event::Listing { market, decision } => self.hear_decision(market, decision, out),
+        }
+    }
+
     fn fire_timers(&mut self, out: &mut Output) {
         while let Some(timer) = self.cx.waits.pop_timer(self.cx.now) {
             match timer {
                 Timer::Market(market) => self.offers.touch(market),
-                Timer::Retry(order) if self.takers.get(&order).is_none() => {}
+                Timer::Retry(order) if self.sweeps.staked.get(&order).is_none() => {}
                 Timer::Retry(order) => self.attempt(order, out),
             }
             self.follow_through(out);
@@ -158,7 +200,7 @@ impl Exchange {
         self.cx.engine.on_time(out);
         self.follow_through(out);
         self.drop_lapsed_batches(out);
-        self.end_idle_takers(out);
+        self.end_idle_sweeps(out);
         self.fire_timers(out);
         self.dismiss_lapsed_reductions(self.cx.now, crate::bounds::CLOSES_PER_COMMIT, out);
         self.fire_switches(out);

@@ -1,7 +1,6 @@
 //! How a ledger comes to its end, once three members have staged the next format (V1, V2).
 
 use crate::exchange::Exchange;
-use crate::waits::{ForAllowance, ForOwner};
 use harbourline_types::{
     AT_ONCE, Action, Extract, Input, Membership, Message, Millis, Output, QUORUM, Reason, Record,
     Request, SEATS, Seat,
@@ -139,10 +138,10 @@ impl Exchange {
         self.cx.engine.give_up_all(out);
         self.follow_through(out);
         let may_go = |_, _: &Request, action: &Action| !action.is_protective();
-        for ForOwner(owner) in self.cx.waits.causes().collect::<Vec<_>>() {
+        for owner in self.cx.waits.requests.owners() {
             self.end_waiting(&owner, may_go, Reason::GroupUnreachable, out);
         }
-        self.end_takers_in_no_fill(out);
+        self.end_sweeps_in_no_fill(out);
         // No order that was signed before an upgrade can run after it (O8).
         self.dismiss_lapsed_reductions(Millis::MAX, usize::MAX, out);
     }
@@ -151,9 +150,9 @@ impl Exchange {
     pub(crate) fn end_if_quiet(&mut self, out: &mut Output) {
         let waits = &self.cx.waits;
         let is_quiet = self.upgrade.phase == UpgradePhase::Closing
-            && !waits.has_any::<ForOwner>()
-            && !waits.has_any::<ForAllowance>()
-            && self.takers.iter().all(|(_, taker)| taker.fill.is_some())
+            && waits.requests.load() == 0
+            && !waits.has_backlog()
+            && self.sweeps.staked.iter().all(|(_, sweep)| sweep.fill.is_some())
             && self.purges.all().all(|purge| purge.markets.is_empty())
             && self.purges.deferring().next().is_none()
             && self.trading.errands.is_empty()

@@ -5,7 +5,6 @@ use crate::accounts::{AccountNo, Accounts};
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::context::Context;
 use crate::tables::{Expiring, Keyed};
-use crate::waits::ForFills;
 use harbourline_types::{Account, Atoms, Millis, Output, Query, Record};
 use serde::{Deserialize, Serialize};
 
@@ -101,7 +100,7 @@ impl Accounts {
         };
         out.records().iter().for_each(|record| record.for_each_account(&mut note));
         signers.iter().for_each(&mut note);
-        for (_, _, read) in cx.waits.waiters(ForFills) {
+        for (_, _, read) in &cx.waits.reads {
             if let Query::Balances(accounts) | Query::Holdings(accounts) = &read.query {
                 accounts.iter().for_each(&mut note);
             }

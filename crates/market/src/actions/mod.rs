@@ -16,9 +16,9 @@ use crate::actions::lapsed::Lapsed;
 use crate::actions::names::Names;
 use crate::actions::retries::Retries;
 use crate::actions::tries::Tries;
-use crate::book::offer::Offer;
 use crate::checkpoint::{Section, buckets, read_bucket};
 use crate::context::Context;
+use crate::offers::Offer;
 use crate::tables::{Expiring, Key, Keyed, Lookup, Mark};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{ActionId, Bytes, Lots, Millis, Output, Party, Reason, Record};
@@ -33,7 +33,7 @@ pub type Verdict = Result<(), Reason>;
 pub enum Stage {
     /// It has changed nothing, and will be run again.
     Waiting,
-    /// An order that never rests, which holds escrow.
+    /// A sweep, which holds escrow.
     Claiming,
     /// A cancel, replacement or cancel-all whose offers have yet to close (J7).
     Ending,

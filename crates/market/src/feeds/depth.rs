@@ -1,11 +1,10 @@
 //! Publishes each half of a book as conflated deltas (M4).
 
-use crate::book::offer::rank;
-use crate::book::offers::Offers;
 use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::feeds::charts::Charts;
-use crate::waits::Timer;
+use crate::offers::{Offers, rank};
+use crate::waiting::Timer;
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
     Depth, FillId, Level, MarketId, Millis, Output, Print, Reading, Record, RecordRef, Side, Ticks,
@@ -73,7 +72,7 @@ impl Feeds {
         out: &mut Output,
     ) {
         let feed = self.markets.entry(market).or_default();
-        match offers.book(market).published.len() + feed.prints.len() {
+        match offers.depth(market).published.len() + feed.prints.len() {
             0 => {}
             size if size >= FULL_DELTA || feed.quiet_until <= out.time() => {
                 self.publish(cx, offers, market, out)
@@ -90,7 +89,7 @@ impl Feeds {
         out: &mut Output,
     ) {
         let side = cx.half(market).0;
-        let changes = offers.book_mut(market).take_changes();
+        let changes = offers.depth_mut(market).take_changes();
         let levels: Vec<_> =
             changes.map(|(at, lots)| Level { price: rank(side, at), lots }).collect();
         let feed = self.markets.entry(market).or_default();
@@ -121,7 +120,7 @@ impl Feeds {
         self.publish(cx, offers, market, out);
         let side = cx.half(market).0;
         let from = after.map_or(Bound::Unbounded, |price| Bound::Excluded(rank(side, price)));
-        let page = offers.book(market).levels(from);
+        let page = offers.depth(market).levels(from);
         let level = |(at, lots): (u64, u64)| Level { price: rank(side, at), lots };
         let levels = page.take(count.min(MAX_PAGE) as usize).map(level).collect();
         let Feed { sequence, last, .. } = self.markets[&market];

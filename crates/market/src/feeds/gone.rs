@@ -1,8 +1,8 @@
 //! Lists the offers that each commit has ended, so that brokers can refuse claims on them (M5).
 
-use crate::book::offer::Offer;
 use crate::context::Context;
 use crate::feeds::Feeds;
+use crate::offers::Offer;
 use crate::tables::Key;
 use harbourline_types::limits::MAX_GONE;
 use harbourline_types::{GoneOffer, Millis, Open, Output, Record, Trade};

@@ -1,8 +1,8 @@
 //! Lists each order's trades beside its limit, with no account, so that anyone can check them (A6).
 //! An order that is neither claimed nor trades costs nothing here.
 
-use crate::book::offer::Offer;
-use crate::takers::Taker;
+use crate::offers::Offer;
+use crate::sweeps::Sweep;
 use harbourline_types::{
     ActionId, FillId, Limit, Lots, MAX_TAPE, Millis, Output, Record, TapeEntry, TapeTrade, Terms,
     Trade,
@@ -55,9 +55,9 @@ impl Tape {
         }
     }
 
-    /// Notes a fill that `taker` does not count yet. Its legs have the size that was left for it.
-    pub fn taker_traded(&mut self, taker: &Taker, terms: &Terms) {
-        let (order, legs, mut filled) = (taker.party().order, &taker.open.legs, taker.filled);
+    /// Notes a fill that `sweep` does not count yet. Its legs have the size that was left for it.
+    pub fn sweep_traded(&mut self, sweep: &Sweep, terms: &Terms) {
+        let (order, legs, mut filled) = (sweep.party().order, &sweep.open.legs, sweep.filled);
         let lots = legs.iter().fold(filled, |sum: Lots, leg| sum.saturating_add(leg.limit.lots));
         for trade in &terms.trades {
             let limit = Limit { lots, ..legs[usize::from(trade.leg)].limit };

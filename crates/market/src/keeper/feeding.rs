@@ -67,6 +67,7 @@ impl Exchange {
     /// A stream loses nothing, so only an over-faulted sender leaves a gap in its numbers.
     pub(crate) fn take_entries(&mut self, from: GroupId, entries: Entries) {
         let Entries { first, entries, heard } = entries;
+        self.notice_late_claims(from, &entries);
         if !entries.is_empty() && first != self.keeper.partner(from).arrived + 1 {
             return;
         }

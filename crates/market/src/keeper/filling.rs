@@ -87,9 +87,10 @@ fn settled_of(picks: &Picks, trades: &[Trade]) -> Vec<Pick> {
 }
 
 impl Exchange {
-    /// The sender has opened a fill. A claim waits for its order's entry, which follows.
+    /// The other group has opened a fill. A claim waits for its order's entry, and a keeper's fill for its picks.
     pub(crate) fn expect_claim(&mut self, fill: FillId, open: Arc<Open>, out: &mut Output) {
         let verdict = match open.kind {
+            _ if self.cx.half(open.legs[0].limit.market).0 == Side::Buy => Ok(()),
             FillKind::Match => Err(Reason::Malformed),
             _ => self.cx.check_datable(&open),
         };
@@ -100,7 +101,7 @@ impl Exchange {
 
     /// A claim that is over or past its deadline when its entry comes shows a cut that this group has not
     /// noticed. The sender has refused that order by now, so nothing is picked for it (D17).
-    pub(crate) fn notice_late_claims(&mut self, sender: GroupId, entries: &[Entry]) {
+    pub(super) fn notice_late_claims(&mut self, sender: GroupId, entries: &[Entry]) {
         let is_late = |entry: &Entry| {
             let Entry::Place { claim: Some(sequence), .. } = *entry else { return false };
             self.cx.engine.wanted_grant(FillId { home: sender, sequence }).is_none_or(|open| {

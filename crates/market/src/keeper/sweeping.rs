@@ -70,7 +70,8 @@ impl Exchange {
         );
         for (market, legs) in by_market {
             let is_alone = legs.len() == open.legs.len();
-            let is_debtors = !is_alone && self.rivals.is_in_debt(&self.cx, fill.home, party.owner);
+            let is_debtors =
+                !is_alone && self.sweeps.rivals.is_in_debt(&self.cx, fill.home, party.owner);
             let timings = &self.cx.genesis.timings;
             let waits_ms = if is_debtors { 0 } else { timings.claim_wait_ms };
             let awaited_ms = timings.longest_star_ms();
@@ -106,12 +107,12 @@ impl Exchange {
             Outcome::Waits(wanted) | Outcome::Dies(wanted) => wanted.clone(),
             Outcome::Refused(reason) => return self.fail_part(number, *reason, out),
         };
-        let has_rival = |offer| self.rivals.has_hindered(&self.cx, offer);
+        let has_rival = |offer| self.sweeps.rivals.has_hindered(&self.cx, offer);
         let dies = matches!(outcome, Outcome::Dies(_));
         if part.is_debtors && (dies || wanted.iter().any(has_rival)) {
             return self.fail_part(number, Reason::AbortBudget, out);
         }
-        let cedes = self.rivals.precedence.cedes(&self.cx, (&open, market), &wanted);
+        let cedes = self.sweeps.rivals.precedence.cedes(&self.cx, (&open, market), &wanted);
         match outcome {
             Outcome::Picked(picks, own_offers) if !cedes => {
                 part.picked = wanted;
@@ -141,7 +142,7 @@ impl Exchange {
     pub(super) fn note_hindrance(&mut self, number: u64) {
         let Some(part) = self.keeper.sweeps.open.get_mut(&number) else { return };
         part.hinders_since = Some(self.cx.now);
-        self.rivals.note_hindrance(&self.cx, &part.picked);
+        self.sweeps.rivals.note_hindrance(&self.cx, &part.picked);
     }
 
     /// A sweep's legs `with` one group have settled, or have been released.
@@ -166,7 +167,7 @@ impl Exchange {
         if let Err(reason) = outcome {
             let debtor = (part.fill.home, part.open.legs[0].claimant.owner);
             let kept = part.hinders_since.map_or(0, |since| self.cx.now - since);
-            self.rivals.charge_harm(&self.cx, debtor, kept, reason);
+            self.sweeps.rivals.charge_harm(&self.cx, debtor, kept, reason);
             if part.side == Side::Sell {
                 self.keeper.partner(part.book.sender).reply(Reply::Unswept(part.fill, reason));
             }

@@ -1,8 +1,8 @@
 //! Acts on what this group decides of a market, and on what the other group says it has (L2, L4).
 
-use crate::book::offer::Slot;
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::exchange::Exchange;
+use crate::offers::Slot;
 use harbourline_types::MarketState::{Delisted, Halted, Open, Unlisted};
 use harbourline_types::limits::DELTAS_OF_A_MARKET;
 use harbourline_types::{

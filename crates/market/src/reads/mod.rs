@@ -2,9 +2,8 @@
 
 mod waiting;
 
-use crate::book::offer::Slot;
-use crate::book::owners::Pick;
 use crate::exchange::Exchange;
+use crate::offers::{Shelf, Slot};
 use crate::tables::Key;
 use harbourline_commit::Engine;
 use harbourline_types::limits::MAX_PAGE;
@@ -157,9 +156,8 @@ impl Exchange {
         limit: u32,
     ) -> impl Iterator<Item = Option<Slot>> {
         let (after, mut room) = (after.as_ref().map(Key::from), MAX_PAGE.min(limit));
-        let pick = Pick { market: None, skips_stopped: true };
-        let owned = self.accounts.find(owner).map(|it| self.offers.owned(it, pick, after));
-        owned.into_iter().flatten().map_while(move |(_, slot, _)| {
+        let owned = self.accounts.find(owner).map(|it| self.offers.owned(it, Shelf::OPEN, after));
+        owned.into_iter().flatten().map_while(move |(_, slot)| {
             let listed = (room > 0).then(|| self.is_listed(slot).then_some(slot))?;
             room -= u32::from(listed.is_some());
             Some(listed)
@@ -202,7 +200,7 @@ impl Exchange {
 
     /// How many prices this group's half of a known market lists.
     pub fn levels(&self, market: MarketId) -> usize {
-        self.offers.book(market).level_count()
+        self.offers.depth(market).level_count()
     }
 
     /// The streams and fills of this group.

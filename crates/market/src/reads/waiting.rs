@@ -4,7 +4,6 @@ use crate::bounds::{LONG_READ, MAX_WAITING_READS, READ_WORK_PER_COMMIT};
 use crate::exchange::Exchange;
 use crate::waiting::arrival;
 use crate::waiting::exposure::Subject;
-use crate::waits::{ForFills, ForFunds, ForOwner};
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{Height, Output, Query, Read, SEATS, Seat, Which};
 use std::collections::BTreeMap;
@@ -74,7 +73,7 @@ impl ReadAllowance {
 impl Exchange {
     /// Keeps a read for the end of the commit, or later.
     pub(crate) fn hold_read(&mut self, seat: Seat, read: &Read, out: &Output) {
-        self.cx.waits.push(ForFills, (seat, arrival(out), read.clone().into()));
+        self.cx.waits.reads.push((seat, arrival(out), read.clone().into()));
     }
 
     /// A read that finds no room to wait is answered as if its fill were in doubt. If this commit
@@ -82,7 +81,7 @@ impl Exchange {
     fn answer_due_reads(&mut self, out: &mut Output) {
         let (mut held, mut allowance) = ([0; SEATS], ReadAllowance::default());
         let (mut lists_dead, mut undecideds) = (BTreeMap::new(), None);
-        for (seat, arrival, read) in self.cx.waits.take(ForFills) {
+        for (seat, arrival, read) in std::mem::take(&mut self.cx.waits.reads) {
             let (work, held) = (self.work_of_read(&read.query), &mut held[seat.index() % SEATS]);
             let has_room = allowance.has_room(seat, work);
             let exposure = has_room.then(|| self.exposure(subjects(&read.query)));
@@ -121,7 +120,7 @@ impl Exchange {
             let waits = is_held || is_early;
             if waits && may_wait {
                 *held += size(&read.query);
-                self.cx.waits.push(ForFills, (seat, arrival, read));
+                self.cx.waits.reads.push((seat, arrival, read));
             } else if let Some(exposure) = exposure.filter(|_| can_answer) {
                 let mut left_out = Vec::new();
                 if awaited.is_some() || exposure.is_in_doubt {
@@ -204,7 +203,7 @@ impl Exchange {
         self.keep_watermark(out);
         self.exposures = None;
         let waits = &self.cx.waits;
-        if waits.has_any::<ForOwner>() || waits.has(ForFunds) || waits.has(ForFills) {
+        if waits.requests.load() + self.sweeps.unfunded.len() + waits.reads.len() > 0 {
             let times = self.cx.engine.undecided().map(|fill| fill.doubt_at);
             let next = times.filter(|time| *time > self.cx.now).min();
             next.into_iter().for_each(|time| self.cx.waits.wake_by(time));

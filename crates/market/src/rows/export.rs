@@ -3,13 +3,13 @@
 use super::orders::order_row;
 use super::{ActivityRow, EffectsRow, MAGIC, OfferRow, Row, StopRow, TakerRow};
 use crate::accounts::AccountNo;
-use crate::book::offer::{Activity, NEVER, Offer};
 use crate::checkpoint::CHUNK_BYTES;
 use crate::exchange::Exchange;
-use crate::purges::Purge;
+use crate::offers::{Activity, NEVER, Offer};
+use crate::stops::Purge;
+use crate::sweeps::Sweep;
 use crate::tables::Key;
-use crate::takers::{SideEffects, Taker};
-use crate::waits::ForEnd;
+use crate::trading::effects::SideEffects;
 use harbourline_types::{ActionId, Bytes, Finished, GroupId, KeyMark, RecordRef, codec};
 
 impl Exchange {
@@ -57,12 +57,14 @@ impl Exchange {
         }
         rows.extend(engine.fills_to_carry().into_iter().map(|fill| Row::Fill(fill.into())));
         rows.extend(engine.rows_to_carry().into_iter().map(|row| Row::Protocol(row.into())));
-        rows.extend(self.takers.iter().map(|(_, taker)| taker_row(group, taker)));
-        rows.extend(self.takers.effects().map(|(order, effects)| effects_row(*order, effects)));
-        rows.extend(self.rows_of_trading());
+        rows.extend(self.sweeps.staked.iter().map(|(_, taker)| taker_row(group, taker)));
         rows.extend(
-            self.cx.waits.all().map(|(ForEnd(order), &cancel)| Row::Cancel { order, cancel }),
+            self.sweeps.staked.iter().map(|(order, taker)| effects_row(*order, &taker.effects())),
         );
+        rows.extend(self.rows_of_trading());
+        for (&order, cancels) in &self.cx.waits.cancels {
+            rows.extend(cancels.iter().map(|&cancel| Row::Cancel { order, cancel }));
+        }
         for owner in self.purges.owners() {
             let own =
                 self.purges.of(owner).iter().map(|it| self.purges.with_trades(owner, it.clone()));
@@ -111,7 +113,7 @@ pub(super) fn offer_row(
     }
 }
 
-fn taker_row(group: GroupId, taker: &Taker) -> Row {
+fn taker_row(group: GroupId, taker: &Sweep) -> Row {
     Row::Taker(Box::new(TakerRow {
         owner: taker.owner.0,
         open: taker.open.clone(),
@@ -143,7 +145,7 @@ fn stop_row(group: GroupId, owner: AccountNo, purge: &Purge) -> Row {
         began: purge.began.record(group),
         closed: purge.closed,
         closing: ids(&purge.closing),
-        takers: purge.takers,
+        takers: purge.sweeps,
         session: purge.signed.serial.into(),
         seen: purge.signed.seen,
         earlier: ids(&purge.earlier),

@@ -5,13 +5,14 @@ use super::{ActivityRow, EffectsRow, Holder, MAGIC, OfferRow, Row, StopRow, Take
 use crate::accounts::AccountNo;
 use crate::accounts::stops::Signing;
 use crate::actions::Stage;
-use crate::book::offer::{Flags, NEVER, Offer};
 use crate::checkpoint::Parts;
 use crate::exchange::{Exchange, Origin};
-use crate::purges::Purge;
+use crate::offers::{Flags, NEVER, Offer};
+use crate::stops::Purge;
+use crate::sweeps::Sweep;
 use crate::tables::{Key, Mark};
-use crate::takers::{SideEffects, Taker};
-use crate::waits::{ForEnd, Timer};
+use crate::trading::effects::SideEffects;
+use crate::waiting::Timer;
 use harbourline_commit::carried::StreamEnds;
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{ActionId, Bytes, KeyMark, Limit, Open, Party, RecordRef};
@@ -114,7 +115,8 @@ impl Exchange {
                 let effects = SideEffects { replaced, is_short, own_offers, fills, totals };
                 match slot.and_then(|slot| self.trading.arrivals.get_mut(slot)) {
                     Some(arrival) => arrival.effects = effects,
-                    None => self.takers.set_effects(order, effects),
+                    None if self.sweeps.staked.get(&order).is_none() => {}
+                    None => self.sweeps.staked.get_mut(&order).own_offers = effects.own_offers,
                 }
             }
             Row::Shortfall(order, reason) => self.note_failure(&order, reason),
@@ -127,7 +129,7 @@ impl Exchange {
                 self.offers.update(self.offers.slot_of(&order)?, |offer| offer.signer = key)
             }
             Row::Cancel { order, cancel } => {
-                self.cx.waits.push(ForEnd(order), cancel);
+                self.cx.waits.cancels.entry(order).or_default().push(cancel);
                 self.put_under_way(&cancel.order, Stage::Cancelling(order));
             }
             Row::Stop(row) => self.import_stop(*row, false),
@@ -146,8 +148,8 @@ impl Exchange {
         let order = self.first_claimant(&row.open)?.order;
         self.cx
             .stake_of(&row.open.legs, &row.staked, &row.fee)
-            .filter(|_| self.takers.get(&order).is_none())?;
-        let taker = Taker {
+            .filter(|_| self.sweeps.staked.get(&order).is_none())?;
+        let taker = Sweep {
             owner: AccountNo(row.owner),
             open: row.open,
             staked: row.staked,
@@ -157,13 +159,14 @@ impl Exchange {
             attempts: row.attempts,
             fills: row.fills,
             filled: row.filled,
+            own_offers: Vec::new(),
             answered: row.answered,
             serial: row.session.into(),
         };
         if order.group == self.cx.group && !taker.answered {
             self.put_under_way(&order, Stage::Claiming);
         }
-        self.takers.insert(&self.cx, taker);
+        self.sweeps.staked.insert(&self.cx, taker);
         Some(())
     }
 
@@ -184,7 +187,7 @@ impl Exchange {
             has_spared: false,
             markets: Default::default(),
             late: row.closing.iter().map(Key::from).collect(),
-            takers: row.takers,
+            sweeps: row.takers,
             has_listed,
             signed: Signing { serial: row.session.into(), seen: row.seen },
             earlier: keys(&row.earlier),
@@ -197,11 +200,11 @@ impl Exchange {
     /// Leaves the ledger as it is between two commits.
     fn finish_import(&mut self) {
         self.actions.names.finish_import(self.cx.group, |id| {
-            self.offers.slot_of(id).is_some() || self.takers.get(id).is_some()
+            self.offers.slot_of(id).is_some() || self.sweeps.staked.get(id).is_some()
         });
         self.cx.engine.begin_crossing();
-        self.takers.take_escrow_change();
-        self.purges.count_all_takers(&self.takers);
+        self.sweeps.staked.take_escrow_change();
+        self.purges.count_all_sweeps(&self.sweeps.staked);
         self.finish_importing_orders();
         self.offers.take_touched();
         for market in self.cx.markets_served() {

@@ -6,8 +6,8 @@
 use super::export::{effects_row, offer_row};
 use super::{ActivityRow, HoldRow, OfferRow, Row, TakerRow};
 use crate::actions::Stage;
-use crate::book::offer::{Offer, Slot};
 use crate::exchange::Exchange;
+use crate::offers::{Offer, Slot};
 use crate::tables::Key;
 use crate::trading::holds::Reserved;
 use harbourline_types::{

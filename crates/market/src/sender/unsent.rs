@@ -4,9 +4,9 @@
 //! start here, a keeper's own too, since no book outlives a format (D25).
 
 use crate::actions::Verdict;
-use crate::book::offer::Slot;
 use crate::bounds::{ENTRY_WINDOW, MAX_UNSENT};
 use crate::exchange::Exchange;
+use crate::offers::Slot;
 use crate::sender::link::Effect;
 use crate::tables::{Key, Mark, Sorted};
 use crate::trading::errands::EntryId;

@@ -3,11 +3,11 @@
 mod tally;
 
 use crate::accounts::{AccountNo, Accounts};
-use crate::book::offers::Offers;
 use crate::context::Context;
 use crate::feeds::tape::Tape;
 use crate::money;
-use crate::takers::Takers;
+use crate::offers::Offers;
+use crate::sweeps::Staked;
 use harbourline_types::{
     ActionId, Atoms, Fee, FillId, Filled, GroupId, Limit, Open, Party, Record, Trade,
 };
@@ -18,7 +18,7 @@ pub struct Settlement<'a> {
     pub cx: &'a Context,
     pub accounts: &'a mut Accounts,
     pub offers: &'a mut Offers,
-    pub takers: &'a mut Takers,
+    pub sweeps: &'a mut Staked,
     pub tape: &'a mut Tape,
 }
 
@@ -82,6 +82,6 @@ impl Settlement<'_> {
                 (offer.owner, before, offer.activity().fee)
             });
         }
-        self.takers.use_up(self.cx, order, trade)
+        self.sweeps.use_up(self.cx, order, trade)
     }
 }

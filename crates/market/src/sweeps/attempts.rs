@@ -2,12 +2,11 @@
 
 use crate::exchange::Exchange;
 use crate::tables::Mark;
-use crate::takers::list_own_offers;
-use harbourline_commit::Event;
+use crate::trading::effects::list_own_offers;
 use harbourline_types::limits::MAX_NAMED_OFFERS;
 use harbourline_types::{
-    ActionId, FillId, Filled, GroupId, Leg, Millis, Note, Open, Output, Reason, Record, Side,
-    participants,
+    ActionId, FillId, FillStage, Filled, GroupId, Leg, Millis, Note, Open, Output, Reason, Record,
+    Side, participants,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -34,30 +33,6 @@ impl Exchange {
         self.pick_for_sweep(fill, open, Side::Sell);
     }
 
-    /// Acts on an event of a sweep, or gives back any other.
-    pub(crate) fn take_sweep_event(&mut self, event: Event, out: &mut Output) -> Option<Event> {
-        let is_sweep = |fill: &FillId| self.sweeps.attempts.contains_key(fill);
-        match event {
-            Event::FundsWanted { fill, open } => self.fund_or_wait(fill, open, out),
-            Event::GrantWanted { fill, open } if open.kind.sweep().is_some() => {
-                self.seek_grant(fill, &open, out);
-            }
-            Event::Note { from, fill, note } => self.take_sweep_note(from, fill, note),
-            Event::Certified(filled) => self.certify_sweep(filled, out),
-            Event::Settle { with, filled } if is_sweep(&filled.terms.fill) => {
-                self.settle_sweep(with, filled, out);
-            }
-            Event::Release { fill, with, reason } if is_sweep(&fill) => {
-                self.release_sweep(fill, with, reason, out);
-            }
-            Event::Ended { fill, aborted, held_ms, .. } if is_sweep(&fill) => {
-                self.end_attempt(fill, (aborted, held_ms), out);
-            }
-            other => return Some(other),
-        }
-        None
-    }
-
     /// Tells the home what a sweep has met here, which its trades will not show.
     pub(crate) fn send_sweep_note(&mut self, fill: FillId, note: Note, out: &mut Output) {
         if fill.home == self.cx.group {
@@ -69,7 +44,7 @@ impl Exchange {
 
     /// A group may speak only of its own offers, and only if it makes a leg. One that pays may also say
     /// that no older rival is in the sweep's way.
-    fn take_sweep_note(&mut self, from: GroupId, fill: FillId, note: Note) {
+    pub(crate) fn take_sweep_note(&mut self, from: GroupId, fill: FillId, note: Note) {
         let attempt = self.sweeps.attempts.get_mut(&fill).filter(|_| fill.home == self.cx.group);
         let Some(Attempt { open, noted, .. }) = attempt else { return };
         let makes = open.legs.iter().any(|leg| self.cx.maker_of(leg) == from);
@@ -79,14 +54,18 @@ impl Exchange {
         list_own_offers(&mut noted.own_offers, note.own_offers.into_iter().filter(is_its_own));
         let left = note.left.into_iter().filter(|(offer, _)| is_its_own(offer));
         for (offer, lots) in left.take(MAX_NAMED_OFFERS - noted.left.len()) {
-            noted.left.push((offer, self.rivals.learn_size(&mut self.cx, offer, lots)));
+            noted.left.push((offer, self.sweeps.rivals.learn_size(&mut self.cx, offer, lots)));
         }
     }
 
     /// The sweep whose escrow this group has staked on `fill`.
     fn sweep_in(&self, fill: FillId) -> Option<ActionId> {
         let order = self.sweeps.attempts.get(&fill)?.open.legs[0].claimant.order;
-        self.takers.get(&order).is_some_and(|taker| taker.fill == Some(fill)).then_some(order)
+        self.sweeps
+            .staked
+            .get(&order)
+            .is_some_and(|sweep| sweep.fill == Some(fill))
+            .then_some(order)
     }
 
     /// Counts the Filled record that comes next toward its sweep's answer, and the sizes that it met.
@@ -95,27 +74,45 @@ impl Exchange {
         let order = self.sweep_in(fill);
         let Some((order, attempt)) = order.zip(self.sweeps.attempts.get_mut(&fill)) else { return };
         let Note { own_offers, left, .. } = std::mem::take(&mut attempt.noted);
-        self.rivals.use_up_sizes(&mut self.cx, left, &filled.terms.trades);
-        self.takers.add_own_offers(&order, own_offers);
-        self.credit_taker(order, filled, at.record(self.cx.group));
+        self.sweeps.rivals.use_up_sizes(&mut self.cx, left, &filled.terms.trades);
+        let sweep = self.sweeps.staked.get_mut(&order);
+        if filled.stage == FillStage::Certified {
+            (sweep.fills, sweep.filled) = (Vec::new(), 0);
+        }
+        if !sweep.answered {
+            if order.group == self.cx.group && filled.stage != FillStage::PairSettled {
+                self.feeds.tape.sweep_traded(sweep, &filled.terms);
+            }
+            list_own_offers(&mut sweep.own_offers, own_offers.into_iter());
+            sweep.fills.push(at.record(self.cx.group));
+            sweep.filled += filled.terms.trades.iter().map(|trade| trade.lots).sum::<u64>();
+        }
+        if filled.stage == FillStage::Certified {
+            self.purges.note_end_of(sweep);
+            sweep.answered = true;
+        }
     }
 
     /// A sweep of three or more groups is answered by its certificate, before it settles (F7).
-    fn certify_sweep(&mut self, filled: Filled, out: &mut Output) {
+    pub(crate) fn certify_sweep(&mut self, filled: Filled, out: &mut Output) {
         let order = self.sweep_in(filled.terms.fill).filter(|order| order.group == self.cx.group);
         self.settlement().tally_certified(&filled.terms);
         let terms = (&filled.terms, Mark::next(out));
-        self.purges.note_finished(&self.cx, (&self.offers, &self.takers), terms);
+        self.purges.note_finished(&self.cx, (&self.offers, &self.sweeps.staked), terms);
         self.credit_sweep(&filled, out);
         let claimant = filled.terms.trades.first().map(|trade| trade.claimant.owner);
         out.push_filled(filled, claimant);
         if let Some(order) = order {
             self.complete(&order, None, out);
-            self.rivals.leave_line(&mut self.cx, &self.takers, &self.takers[&order].open);
+            self.sweeps.rivals.leave_line(
+                &mut self.cx,
+                &self.sweeps.staked,
+                &self.sweeps.staked[&order].open,
+            );
         }
     }
 
-    fn settle_sweep(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
+    pub(crate) fn settle_sweep(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
         self.end_sweeping(filled.terms.fill, with, Ok(()));
         if !filled.terms.trades.is_empty() {
             self.credit_sweep(&filled, out);
@@ -123,7 +120,13 @@ impl Exchange {
         self.settle_fill(with, filled, out);
     }
 
-    fn release_sweep(&mut self, fill: FillId, with: GroupId, reason: Reason, out: &mut Output) {
+    pub(crate) fn release_sweep(
+        &mut self,
+        fill: FillId,
+        with: GroupId,
+        reason: Reason,
+        out: &mut Output,
+    ) {
         let markets = self.sweeps.attempts[&fill].open.legs.iter().map(|leg| leg.limit.market);
         let is_wide = participants(&self.cx.genesis, markets).is_some_and(|all| all.len() > 2);
         if self.drop_batch(fill, with) || is_wide && self.trading.holds.get(fill).is_some() {
@@ -133,11 +136,15 @@ impl Exchange {
         self.end_sweeping(fill, with, Err(reason));
     }
 
-    fn end_attempt(&mut self, fill: FillId, outcome: (Option<Reason>, Millis), out: &mut Output) {
+    pub(crate) fn end_attempt(
+        &mut self,
+        fill: FillId,
+        outcome: (Option<Reason>, Millis),
+        out: &mut Output,
+    ) {
         let order = self.sweep_in(fill);
         let Some(Attempt { open, noted, .. }) = self.sweeps.attempts.remove(&fill) else { return };
-        self.rivals.precedence.end(&open, outcome.0);
-        self.end_hold(fill, outcome, out);
+        self.sweeps.rivals.precedence.end(&open, outcome.0);
         match order {
             Some(order) if order.group == self.cx.group => {
                 self.after_attempt(order, noted.more, outcome, out);

@@ -4,8 +4,8 @@
 //! a keeper that is not the home, ahead of the fill's Open, so nothing is believed of that fill until the
 //! engine asks. Picks that no grant has used in a fill's time are freed.
 
-use crate::book::offer::Slot;
 use crate::exchange::Exchange;
+use crate::offers::Slot;
 use crate::trading::holds::Reserved;
 use harbourline_types::book::{Pick, Swept};
 use harbourline_types::limits::{MAX_OWN_OFFERS, MAX_TRADES};
@@ -77,7 +77,7 @@ impl Exchange {
     }
 
     /// All the legs that this group makes have their funds. It picks for those that it also keeps.
-    pub(super) fn seek_grant(&mut self, fill: FillId, open: &Arc<Open>, out: &mut Output) {
+    pub(crate) fn seek_grant(&mut self, fill: FillId, open: &Arc<Open>, out: &mut Output) {
         self.enter_attempt(fill, open).is_asked = true;
         let failure = |with| self.sweeps.batches.all.get(&(fill, with))?.failure;
         let failure = self.payers(open).into_iter().find_map(failure);

@@ -2,7 +2,7 @@
 
 use crate::sweeps::debts::Debts;
 use crate::sweeps::precedence::Precedence;
-use harbourline_types::{ActionId, Leg, Lots, Millis, Reason};
+use harbourline_types::{ActionId, Leg, Lots, Millis, Open, Reason};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -81,17 +81,6 @@ impl Sizes {
         self.generations[0].insert(offer, known);
         known.lots
     }
-
-    /// Why one of `legs` can never get the `least` lots that it needs, if that is known.
-    pub fn doom(&self, legs: &[Leg], least: impl Fn(&Leg) -> Lots) -> Option<Reason> {
-        legs.iter().filter(|leg| !leg.offers.is_empty()).find_map(|leg| {
-            let add = |sum: Lots, offer| Some(sum.saturating_add(self.of(offer)?));
-            match leg.offers.iter().try_fold(0, add)? {
-                0 => Some(Reason::OfferGone),
-                most => (most < least(leg)).then_some(Reason::NotEnoughOffered),
-            }
-        })
-    }
 }
 
 fn named(legs: &[Leg]) -> impl Iterator<Item = (&ActionId, Lots)> {
@@ -99,6 +88,17 @@ fn named(legs: &[Leg]) -> impl Iterator<Item = (&ActionId, Lots)> {
 }
 
 impl Rivals {
+    /// Why a leg can never have its lots, if its makers have told as much.
+    pub fn doom(&self, open: &Open) -> Option<Reason> {
+        open.legs.iter().filter(|leg| !leg.offers.is_empty()).find_map(|leg| {
+            let add = |sum: Lots, offer| Some(sum.saturating_add(self.sizes.of(offer)?));
+            match leg.offers.iter().try_fold(0, add)? {
+                0 => Some(Reason::OfferGone),
+                most => (most < leg.limit.lots).then_some(Reason::NotEnoughOffered),
+            }
+        })
+    }
+
     pub fn is_contested(&self, offer: &ActionId) -> bool {
         self.lines.contains_key(offer) || self.sizes.known(offer).is_some_and(|it| it.is_contested)
     }

@@ -4,18 +4,13 @@
 //! saves messages and decides nothing: a sweep that has waited for too long goes on regardless.
 
 use crate::context::Context;
-use crate::sweeps::rivals::{Rivals, Turn};
-use crate::takers::Takers;
-use crate::waits::Timer;
-use harbourline_types::{ActionId, FillKind, Leg, Lots, Millis, Open, Reason, Trade};
+use crate::sweeps::Staked;
+use crate::sweeps::rivals::Rivals;
+use crate::sweeps::rivals::Turn;
+use crate::waiting::Timer;
+use harbourline_types::{ActionId, Lots, Millis, Open, Trade};
 
 impl Rivals {
-    /// Why the claim can never be granted, if its makers have told as much.
-    pub fn doom(&self, open: &Open) -> Option<Reason> {
-        let least = |leg: &Leg| if open.kind == FillKind::Partial { 1 } else { leg.limit.lots };
-        self.sizes.doom(&open.legs, least)
-    }
-
     /// Whether a sweep is in line for an offer that `open` names, or was lately kept waiting for one.
     pub fn has_rival(&self, open: &Open) -> bool {
         open.legs.iter().flat_map(|leg| &leg.offers).any(|offer| self.is_contested(offer))
@@ -45,13 +40,13 @@ impl Rivals {
     }
 
     /// Takes a sweep out of line. Gives the longest that it kept one waiting which may yet fill.
-    pub fn leave_line(&mut self, cx: &mut Context, takers: &Takers, open: &Open) -> Millis {
+    pub fn leave_line(&mut self, cx: &mut Context, sweeps: &Staked, open: &Open) -> Millis {
         let order = &open.legs[0].claimant.order;
         let Some(turn) = self.turns.remove(order) else { return 0 };
         let mut kept = 0;
         for (offer, next) in self.leave(order, &open.legs) {
             if self.wake_sweep(cx, next)
-                && let (Turn::Claims { since }, theirs) = (turn, &takers[&next].open)
+                && let (Turn::Claims { since }, theirs) = (turn, &sweeps[&next].open)
                 && self.doom(theirs).is_none()
             {
                 kept = kept.max(cx.now - since.max(theirs.legs[0].escrowed_at));

@@ -73,17 +73,3 @@ impl Links {
         self.0.get(position as usize).into_iter().for_each(super::warm);
     }
 }
-
-/// The items of two ascending runs, ascending. One that is in both comes once.
-pub fn merge<T: Ord + Copy>(
-    one: impl Iterator<Item = T> + Clone,
-    other: impl Iterator<Item = T> + Clone,
-) -> impl Iterator<Item = T> + Clone {
-    let (mut one, mut other) = (one.peekable(), other.peekable());
-    std::iter::from_fn(move || {
-        let next = *one.peek().into_iter().chain(other.peek()).min()?;
-        one.next_if_eq(&next);
-        other.next_if_eq(&next);
-        Some(next)
-    })
-}

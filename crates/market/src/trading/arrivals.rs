@@ -3,10 +3,9 @@
 //! An order is here exactly while its row is marked as arriving. It is answered once: when its book
 //! has ruled and the fills in which it takes have ended, or when it closes before that.
 
-use crate::book::offer::Slot;
-use crate::book::offers::Offers;
 use crate::exchange::Exchange;
-use crate::takers::SideEffects;
+use crate::offers::{Offers, Slot};
+use crate::trading::effects::SideEffects;
 use crate::trading::rulings::cause_of;
 use harbourline_types::{
     ActionId, Closed, Completed, Lots, Output, Party, Reason, Record, RecordRef, TimeInForce, Trade,
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// What an order's answer will say.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Arrival {
     /// The offer of a take.
     pub named: Option<ActionId>,
@@ -45,24 +44,13 @@ pub struct Arrivals(BTreeMap<Slot, Arrival>);
 
 impl Arrivals {
     pub(super) fn begin(&mut self, slot: Slot, named: Option<ActionId>) {
-        let (fills, effects) = (Vec::new(), SideEffects::new(None));
-        let new = Arrival {
-            named,
-            is_ruled: false,
-            open_fills: 0,
-            fills,
-            made: 0,
-            effects,
-            failure: None,
-            awaits_count: false,
-        };
+        let new = Arrival { named, ..Arrival::default() };
         assert!(self.0.insert(slot, new).is_none(), "an order arrives once");
     }
 
     /// Takes one from before an upgrade, which waits only for its fills.
     pub fn resume(&mut self, slot: Slot, fills: Vec<RecordRef>) {
-        self.begin(slot, None);
-        self.0.entry(slot).and_modify(|arrival| (arrival.is_ruled, arrival.fills) = (true, fills));
+        self.0.insert(slot, Arrival { is_ruled: true, fills, ..Arrival::default() });
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Slot, &Arrival)> {

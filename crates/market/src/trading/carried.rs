@@ -2,7 +2,7 @@
 //! owner's offers. Those *give way*: they end if it settles, and its answer lists them (O6, O10).
 
 use crate::exchange::Exchange;
-use crate::takers::list_own_offers;
+use crate::trading::effects::list_own_offers;
 use harbourline_commit::Event;
 use harbourline_types::{ActionId, CloseCause, FillId, GroupId, Lots, Note, Open, Output, Record};
 use serde::{Deserialize, Serialize};
@@ -29,13 +29,13 @@ impl Exchange {
         // Format 6 left them out of the depth that it published.
         for slot in Vec::from_iter(giving_way.iter().filter_map(|own| self.offers.slot_of(own))) {
             let (market, rank) = (self.offers[slot].market, self.offers[slot].rank());
-            self.offers.book_mut(market).published.insert(rank, Lots::MAX);
+            self.offers.depth_mut(market).published.insert(rank, Lots::MAX);
         }
         self.trading.carried.insert(fill, Carried { giving_way, noted });
     }
 
     /// Comes before all else that is done for `event`.
-    pub(super) fn follow_carried(&mut self, event: &Event, out: &mut Output) {
+    pub(crate) fn follow_carried(&mut self, event: &Event, out: &mut Output) {
         match event {
             Event::Note { from, fill, note } if self.is_maker_of(*fill, *from) => {
                 let Some(Carried { noted, .. }) = self.trading.carried.get_mut(fill) else {

@@ -1,50 +1,14 @@
-//! How an order is answered and ends, once it has left its book (O4, D9, D10).
+//! How an order is answered and ends, once it has left its book (O4, D9, D10). All that no fill holds
+//! comes back at once, and its row stays until the rest is decided.
 
-use crate::accounts::AccountNo;
-use crate::actions::{Stage, Verdict};
-use crate::book::offer::Slot;
 use crate::exchange::Exchange;
+use crate::money;
+use crate::offers::{Offer, Slot};
 use crate::trading::errands::Purpose;
 use harbourline_types::book::Entry;
-use harbourline_types::{ActionId, CloseCause, MarketId, Output, Party, Reason};
+use harbourline_types::{Atoms, CloseCause, Closed, Output, Party, Reason, Record};
 
 impl Exchange {
-    /// An offer's first cancel goes to its book. Any other waits for that end, as does the cancel of an
-    /// order that never rests.
-    pub(crate) fn cancel_in_book(
-        &mut self,
-        party: Party,
-        order: &ActionId,
-        out: &mut Output,
-    ) -> Verdict {
-        let is_own = |slot: &Slot| *self.accounts.key(self.offers[*slot].owner) == party.owner;
-        let Some(slot) = self.offers.slot_of(order).filter(is_own) else {
-            return match self.edit_of(&party.owner, order) {
-                Some(_) => self.cancel_edit(party, order, out),
-                None => self.cancel_now(party, order, out),
-            };
-        };
-        let offer = &self.offers[slot];
-        if !offer.is_closable() || offer.flags.is_cancelling() {
-            return self.watch_end(party, order);
-        }
-        let (owner, market) = (offer.owner, offer.market);
-        self.offers.update(slot, |offer| offer.flags.cancel());
-        self.submit_cancel(party, (owner, market, order), out);
-        Ok(())
-    }
-
-    pub(super) fn submit_cancel(
-        &mut self,
-        cancel: Party,
-        (owner, market, order): (AccountNo, MarketId, &ActionId),
-        out: &mut Output,
-    ) {
-        self.actions.go_on(&cancel.order, Stage::Ending);
-        let purpose = Purpose::Cancel { id: (&cancel.order).into(), order: order.into() };
-        self.submit_for(Entry::End { market, order: *order }, (owner, purpose), out);
-    }
-
     /// Ends an offer in its book, and then here. Says whether that is its first end.
     pub(crate) fn end_offer(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) -> bool {
         let offer = &self.offers[slot];
@@ -119,5 +83,65 @@ impl Exchange {
         self.accounts.unlock(self.offers[slot].owner, self.escrow_above_reserved(slot));
         self.complete_order(slot, 0, failure, out);
         self.retire(slot, out);
+    }
+
+    /// The escrow that closing an offer would free at once.
+    pub(crate) fn escrow_above_reserved(&self, slot: Slot) -> Atoms {
+        let offer = &self.offers[slot];
+        let activity = offer.activity();
+        let escrow =
+            |lots| money::escrow(&self.cx.genesis, &offer.limit(lots), activity.fee.as_ref());
+        escrow(offer.remaining()) - escrow(activity.reserved)
+    }
+
+    /// Gives the owner all that no fill holds.
+    pub(crate) fn wind_down(&mut self, slot: Slot, cause: CloseCause, out: &mut Output) {
+        let Party { order, owner } = self.party(slot);
+        let offer = &self.offers[slot];
+        self.accounts.unlock(offer.owner, self.escrow_above_reserved(slot));
+        let activity = offer.activity();
+        if activity.reserved > 0 || self.awaits_count(slot) {
+            let released = offer.unreserved();
+            if released > 0 || activity.closing.is_none() {
+                out.push(Record::Closing { order, owner, cause, released });
+            }
+            return self.offers.update(slot, |offer| {
+                let activity = offer.activity_mut();
+                activity.closing = Some(cause);
+                activity.released += released;
+            });
+        }
+        let (filled, released) = (activity.filled, offer.lots - activity.filled);
+        let claims = Some(activity.places);
+        let reason = Some(cause.reason()).filter(|_| released > 0);
+        self.complete_order(slot, 0, reason, out);
+        let closed = Record::Closed(Closed { order, owner, cause, filled, released, claims });
+        if let CloseCause::Cancel(id) = cause {
+            self.actions.answer(&id, closed, 0, out);
+        } else {
+            out.push(closed);
+        }
+        self.retire(slot, out);
+    }
+
+    /// Removes an offer that has no escrow left but its bond.
+    pub(crate) fn retire(&mut self, slot: Slot, out: &mut Output) {
+        let offer = self.remove_offer(slot);
+        self.actions.retire(self.cx.now, &offer);
+        self.answer_watchers(&offer.key.id(self.cx.group), out);
+        self.pass_count(&offer, out);
+    }
+
+    /// The same, but for its action, which has yet to end.
+    pub(crate) fn remove_offer(&mut self, slot: Slot) -> Offer {
+        let offer = self.offers.remove(slot);
+        self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer);
+        if !offer.flags.never_rests() {
+            self.feeds.list_gone(&self.cx, &offer);
+            self.sender.unsent.forget(self.cx.market(offer.market).base, offer.receipt);
+            self.accounts.unlock(offer.owner, offer.activity().bond);
+            self.accounts.count_offer(offer.owner, -1);
+        }
+        offer
     }
 }

@@ -4,8 +4,8 @@
 //! can come back. So an edit is answered only once no fill holds the orders before it, and its answer counts
 //! what they have traded. If that is less than its book counted, it has been placed too small, and it ends.
 
-use crate::book::offer::{Offer, Slot};
 use crate::exchange::Exchange;
+use crate::offers::{Offer, Slot};
 use crate::tables::Key;
 use harbourline_types::{CloseCause, Output, Reason, Replaced};
 use serde::{Deserialize, Serialize};

@@ -4,8 +4,8 @@
 
 use crate::accounts::AccountNo;
 use crate::bounds::ENDS;
-use crate::orders::placing::Manner;
 use crate::tables::{Key, Mark};
+use crate::trading::Manner;
 use crate::trading::errands::EntryId;
 use harbourline_types::{Atoms, Height, MarketId, Order, Reason, Replaced};
 use serde::{Deserialize, Serialize};

@@ -3,8 +3,8 @@
 //! Each errand is taken out once, and the action that it stands for is under way until then.
 
 use crate::accounts::AccountNo;
-use crate::book::offer::Slot;
 use crate::exchange::Exchange;
+use crate::offers::Slot;
 use crate::tables::Key;
 use harbourline_types::book::Entry;
 use harbourline_types::{CloseCause, GroupId, Height, Lots, MarketId, Output, Party};

@@ -3,9 +3,9 @@
 //! A keeper's books go by its own clock, so it closes its asks at once. A sender ends each bid in its book
 //! first, since a pick from before the expiry may be on its way.
 
-use crate::book::offer::Slot;
 use crate::bounds::{CLOSES_PER_COMMIT, WITHDRAWALS_PER_COMMIT};
 use crate::exchange::Exchange;
+use crate::offers::Slot;
 use harbourline_types::{CloseCause, Millis, Output, Side};
 
 impl Exchange {

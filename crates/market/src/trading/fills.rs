@@ -1,40 +1,16 @@
-//! Acts on what the commit engine reports of fills (F): settles them, or frees what they held.
+//! Settles a fill, or frees what it held (F5). Either way its book hears of every lot that it picked.
 
 use crate::exchange::Exchange;
 use crate::tables::Mark;
-use harbourline_commit::Event;
 use harbourline_types::{
     FillId, FillKind, Filled, GroupId, Lots, Millis, Output, Reason, Record, Side, Trade,
 };
 
 impl Exchange {
-    pub(crate) fn take_fill_event(&mut self, event: Event, out: &mut Output) {
-        if !self.trading.carried.is_empty() {
-            self.follow_carried(&event, out);
-        }
-        let Some(event) = self.take_sweep_event(event, out) else { return };
-        match event {
-            Event::Entries { from, entries } => {
-                self.notice_late_claims(from, &entries.entries);
-                self.take_entries(from, *entries)
-            }
-            Event::Replies { from, replies } => self.take_replies(from, *replies, out),
-            Event::GrantWanted { fill, open } => match self.cx.half(open.legs[0].limit.market).0 {
-                Side::Sell => self.expect_claim(fill, open, out),
-                // The picks follow, and the engine keeps the Open until then.
-                Side::Buy => {}
-            },
-            Event::Settle { with, filled } => self.settle_fill(with, filled, out),
-            Event::Release { fill, with, reason } => {
-                self.note_shortfall(fill, Err(reason));
-                self.unreserve_orders(fill, with);
-                self.end_picks(fill, with, &[]);
-            }
-            Event::Ended { fill, aborted, held_ms, .. } => {
-                self.end_hold(fill, (aborted, held_ms), out)
-            }
-            _ => {}
-        }
+    pub(crate) fn release_fill(&mut self, fill: FillId, with: GroupId, reason: Reason) {
+        self.note_shortfall(fill, Err(reason));
+        self.unreserve_orders(fill, with);
+        self.end_picks(fill, with, &[]);
     }
 
     pub(crate) fn end_hold(
@@ -65,7 +41,11 @@ impl Exchange {
             self.feeds.print(&self.cx, &mut self.offers, fill, at.record(self.cx.group), trade);
         }
         self.feeds.note_named(&self.cx, &open, trades);
-        self.purges.note_finished(&self.cx, (&self.offers, &self.takers), (&filled.terms, at));
+        self.purges.note_finished(
+            &self.cx,
+            (&self.offers, &self.sweeps.staked),
+            (&filled.terms, at),
+        );
         self.credit_arrivals(arrival, at.record(self.cx.group), trades);
         self.end_picks(fill, with, trades);
         // A match has one taker, whose answer needs the whole of it (A8).

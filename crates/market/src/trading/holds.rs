@@ -2,8 +2,8 @@
 //!
 //! An order's reserved size is the sum of what is listed here for it, and its row stays while any is.
 
-use crate::book::offer::{NEVER, Slot};
 use crate::exchange::Exchange;
+use crate::offers::{NEVER, Slot};
 use harbourline_types::{
     ActionId, ClaimResult, Claimed, FillId, GroupId, Limit, Lots, Millis, Open, Output, Party,
     Record, TimeInForce,

@@ -5,11 +5,13 @@
 //! has left its book, and no fill holds it. So an ioc is reserved, settled and ended as an offer is.
 
 pub mod arrivals;
+mod cancelling;
 mod carried;
 mod closing;
 mod counting;
 pub mod early;
 pub mod edits;
+pub mod effects;
 pub mod errands;
 mod expiry;
 mod fills;
@@ -20,12 +22,12 @@ mod replacing;
 mod revoking;
 mod rulings;
 mod sharing;
-mod stops;
 mod succeeding;
 
 pub use holds::Role;
+pub use placing::Manner;
 
-use crate::book::offers::Expiry;
+use crate::offers::Expiry;
 use arrivals::Arrivals;
 use carried::Carried;
 use counting::Heirs;

@@ -1,28 +1,59 @@
-//! Escrows an arriving order, writes its receipt, and gives it to its book (O2, D9).
+//! Checks an arriving order, escrows it, writes its receipt, and gives it to its book (O2, D9).
+//! Nothing is locked until every check has passed.
 
 use crate::accounts::AccountNo;
+use crate::accounts::stops::Serial;
 use crate::actions::Verdict;
-use crate::book::offer::{Flags, NEVER, Offer, Slot};
 use crate::exchange::Exchange;
-use crate::orders::placing::Manner;
+use crate::money;
+use crate::offers::{Flags, NEVER, Offer, Slot};
 use crate::waiting::exposure::note_take;
 use harbourline_types::book::{Entry, Placing};
 use harbourline_types::{
-    ActionId, Atoms, Escrowed, KeyMark, Limit, Millis, Order, Output, Party, Record, Side,
+    ActionId, Atoms, Escrowed, Height, KeyMark, Limit, Millis, Order, Output, Party, PublicKey,
+    Reason, Record, Side,
 };
+use serde::{Deserialize, Serialize};
+
+/// What the request says of how to place an order.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Manner {
+    pub serial: Serial,
+    /// The trading key that signed it, if any.
+    pub signer: Option<PublicKey>,
+    /// The height that it cites.
+    pub seen: Height,
+    /// Whether its size includes what the order that it replaces has filled (O3).
+    pub counts_fills: bool,
+    /// Whether its size was read from that order, so that it may undo no reduction (O17).
+    pub keeps_size: bool,
+    /// Whether its receipt may answer it (D9).
+    pub is_quote: bool,
+}
 
 impl Exchange {
-    /// Runs an order whose limit and fee come to `amount`. A take is an ioc with a `named` offer.
-    pub(crate) fn place_in_book(
+    /// A take is an ioc with a `named` offer.
+    pub(crate) fn place(
         &mut self,
         party: Party,
         (order, named): (&Order, Option<ActionId>),
-        (amount, manner): (Atoms, Manner),
+        manner: Manner,
         out: &mut Output,
     ) -> Verdict {
-        if let Some(old) = &order.replaces {
-            return self.replace_in_book(party, (order, old), manner, out);
+        let Order { limit, fee, .. } = order;
+        money::check(&self.cx.genesis, limit, fee.as_ref())?;
+        if self.cx.payer_of(limit) != self.cx.group {
+            return Err(Reason::WrongGroup);
         }
+        self.cx.check_open(limit.market)?;
+        self.check_fee_payee(fee.as_ref())?;
+        self.check_expiry(order)?;
+        if named.is_some_and(|offer| offer.group != self.cx.half(limit.market).1) {
+            return Err(Reason::WrongOffer);
+        } else if let Some(old) = &order.replaces {
+            return self.replace(party, (order, old), manner, out);
+        }
+        let amount = money::escrow(&self.cx.genesis, limit, fee.as_ref());
         let rests = !Flags::arriving(order.tif).never_rests();
         let owner = self.funded(&party.owner, amount)?;
         let bond = if rests { self.room_for_offer(owner, amount)? } else { 0 };
@@ -33,6 +64,11 @@ impl Exchange {
         }
         self.enter_order(&party.order, manner.is_quote, out);
         Ok(())
+    }
+
+    pub(super) fn check_expiry(&self, order: &Order) -> Verdict {
+        let has_expired = order.expires_at.is_some_and(|time| time <= self.cx.now);
+        if has_expired { Err(Reason::Expired) } else { Ok(()) }
     }
 
     /// Gives its book an order that has just been escrowed, unless a reduction has ended it (O17).

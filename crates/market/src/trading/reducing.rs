@@ -1,16 +1,59 @@
-//! A reduction's way through its book (O17, D11). The offer keeps its size here until that has done it.
+//! An offer gets smaller, and keeps its place (O17). That ends a part of it, so it goes through its book as
+//! a cancel does, and the offer keeps its size here until then (D11).
 
 use crate::actions::{Stage, Verdict};
 use crate::bounds::MAX_WAITING;
 use crate::exchange::Exchange;
+use crate::offers::{Activity, Slot};
 use crate::tables::Key;
+use crate::trading::early::EarlyReduction;
 use crate::trading::errands::Purpose;
 use harbourline_types::book::Entry;
-use harbourline_types::{ActionId, Height, Lots, MarketId, Output, Party, Reason};
+use harbourline_types::{
+    Action, ActionId, Height, Lots, MarketId, Order, Output, Party, PublicKey, Reason, Record,
+    Reduced,
+};
 
 impl Exchange {
+    pub(crate) fn reduce(
+        &mut self,
+        party: Party,
+        (order, market, lots): (&ActionId, MarketId, Lots),
+        signer: Option<PublicKey>,
+        out: &mut Output,
+    ) -> Verdict {
+        if order.group != self.cx.group {
+            return Err(Reason::WrongGroup);
+        }
+        let signer = self.standing_of(party, signer);
+        let early = EarlyReduction {
+            id: (&party.order).into(),
+            market,
+            lots,
+            signer,
+            has_cancelled: false,
+        };
+        // To end a replacement for its reduction would leave the old offer whole.
+        let stays = |it: &Order| it.replaces.is_some() || it.limit.lots <= lots;
+        match self.waiting_action(&party.owner, order) {
+            Some(Action::Place(it)) if stays(it) => {
+                return self.keep_reduction(party, order, early);
+            }
+            Some(waiting) if waiting.is_order() => return self.cancel(party, order, out),
+            _ if self.edit_of(&party.owner, order).is_some_and(|edit| !edit.is_in_book) => {
+                return self.keep_reduction(party, order, early);
+            }
+            _ if !self.is_unseen(order)? => {}
+            // With no funds it replaces nothing, and history would keep no record of a wait (K9).
+            _ if !self.accounts.has_funds(&party.owner) => return self.cancel(party, order, out),
+            _ if self.actions.is_barred(order.admit_by, &Party { order: *order, ..party }) => {}
+            _ => return self.keep_reduction(party, order, early),
+        }
+        self.reduce_in_book(party, (order, market, lots), out)
+    }
+
     /// An order's first reduction always has room (B4).
-    pub(crate) fn reduce_in_book(
+    fn reduce_in_book(
         &mut self,
         party: Party,
         (order, market, lots): (&ActionId, MarketId, Lots),
@@ -55,5 +98,46 @@ impl Exchange {
         if open(self).is_none() {
             self.submit(Entry::End { market, order: *order }, out);
         }
+    }
+
+    /// Goes on with a reduction whose turn has come.
+    pub(super) fn finish_reduction(
+        &mut self,
+        party: Party,
+        (order, size): (&ActionId, Lots),
+        out: &mut Output,
+    ) {
+        let slot = self.offers.slot_of(order).filter(|slot| self.is_live(&self.offers[*slot]));
+        let Some(slot) = slot else { return self.refuse(party, Reason::NothingToReplace, out) };
+        let (offer, activity) = (&self.offers[slot], self.offers[slot].activity());
+        let lots = size.saturating_sub(activity.counted).min(offer.lots);
+        // Size that a fill holds may come back, and must not then rest above what was asked for.
+        let fits = lots >= activity.filled + activity.reserved.max(1);
+        match fits || lots == offer.lots {
+            true => self.shrink(party, slot, lots, out),
+            false => self.finish_cancel(party, order, out),
+        }
+    }
+
+    fn shrink(
+        &mut self,
+        Party { order: id, owner }: Party,
+        slot: Slot,
+        lots: Lots,
+        out: &mut Output,
+    ) {
+        self.actions.resume(&id);
+        let before = self.escrow_above_reserved(slot);
+        let released = self.offers.update(slot, |it| std::mem::replace(&mut it.lots, lots)) - lots;
+        let (offer, order) = (&self.offers[slot], self.party(slot).order);
+        let (holder, &Activity { filled, counted, .. }) = (offer.owner, offer.activity());
+        let freed = before - self.escrow_above_reserved(slot);
+        self.accounts.unlock(holder, freed);
+        self.offers.stir(slot);
+        if let Some(&edit) = self.trading.edits.of(&(&order).into()).first() {
+            self.trading.edits.pass_on(&edit, freed);
+        }
+        let reduced = Reduced { id, owner, order, size: counted + lots, counted, filled, released };
+        self.actions.answer(&id, Record::Reduced(reduced.into()), 0, out);
     }
 }

@@ -5,8 +5,8 @@ use crate::accounts::AccountNo;
 use crate::actions::{Stage, Verdict};
 use crate::bounds::MAX_REPLACEMENTS;
 use crate::exchange::Exchange;
-use crate::orders::placing::Manner;
 use crate::tables::{Key, Mark};
+use crate::trading::Manner;
 use crate::trading::edits::Edit;
 use crate::trading::errands::Purpose;
 use crate::trading::sharing::{Promise, Sharing, Stake};
@@ -84,7 +84,7 @@ impl Exchange {
     }
 
     /// A fok may be refused later, so it cannot replace.
-    pub(super) fn replace_in_book(
+    pub(super) fn replace(
         &mut self,
         party: Party,
         (order, old_id): (&Order, &ActionId),

@@ -3,9 +3,9 @@
 //! A ruling may come twice, late, or from an over-faulted keeper. The most that one can do is to answer
 //! or end an order in that keeper's markets, and so give escrow back to its owner (D20).
 
-use crate::book::offer::{Offer, Slot};
 use crate::exchange::Exchange;
-use crate::takers::list_own_offers;
+use crate::offers::{Offer, Slot};
+use crate::trading::effects::list_own_offers;
 use crate::trading::errands::Purpose;
 use harbourline_types::book::{Ending, Entry, Ruling};
 use harbourline_types::{ActionId, CloseCause, GroupId, Output, Reason, Side};

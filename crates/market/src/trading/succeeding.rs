@@ -6,14 +6,14 @@
 
 use crate::accounts::stops::Signing;
 use crate::actions::{Stage, Verdict};
-use crate::book::offer::{Activity, Offer, Slot};
 use crate::exchange::Exchange;
 use crate::money;
-use crate::orders::placing::Manner;
-use crate::purges::Placed;
+use crate::offers::{Activity, Offer, Slot};
+use crate::stops::Placed;
 use crate::tables::{Key, Mark};
-use crate::takers::SideEffects;
+use crate::trading::Manner;
 use crate::trading::edits::{Edit, Refusal, Vacated};
+use crate::trading::effects::SideEffects;
 use harbourline_types::book::{Ending, Entry, Ruling};
 use harbourline_types::{
     Action, ActionId, CloseCause, Completed, Escrowed, GroupId, Height, Limit, Lots, Order, Output,
@@ -267,29 +267,12 @@ impl Exchange {
         let Party { order: id, owner } = party;
         let receipt = Escrowed { id, owner, amount: 0, offer: None, claiming: true };
         let receipt = out.push(Record::Escrowed(receipt));
-        let fills = Vec::from_iter(SideEffects::new(Some(old)).tell(party, out));
+        let effects = SideEffects { replaced: Some(old), ..SideEffects::default() };
+        let fills = Vec::from_iter(effects.tell(party, out));
         let reason = Some(reason);
         let completed = Completed { id, owner, receipt, fills, filled: 0, resting: 0, reason };
         self.actions.answer(&id, Record::Completed(completed), 0, out);
         self.dismiss_reductions(party, out);
         self.answer_watchers(&id, out);
-    }
-
-    /// Cancels a replacement that has yet to be placed. A book that has it runs it first (D12).
-    pub(super) fn cancel_edit(
-        &mut self,
-        cancel: Party,
-        order: &ActionId,
-        out: &mut Output,
-    ) -> Verdict {
-        let edit = self.edit_of(&cancel.owner, order).expect("the caller has found it");
-        let (owner, market) = (edit.owner, edit.order.limit.market);
-        if edit.is_in_book && !edit.is_cancelling && edit.order.tif != TimeInForce::Ioc {
-            self.submit_cancel(cancel, (owner, market, order), out);
-        } else {
-            self.watch_end(cancel, order)?;
-        }
-        self.trading.edits.cancel(&order.into());
-        Ok(())
     }
 }

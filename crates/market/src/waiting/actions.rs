@@ -6,10 +6,9 @@ use crate::actions::Stage;
 use crate::bounds::{MAX_OWN_WAITING_ACTIONS, MAX_WAITING_ACTIONS};
 use crate::exchange::Exchange;
 use crate::tables::Mark;
-use crate::waiting::arrival;
 use crate::waiting::exposure::Subject;
-use crate::waiting::room::load_of;
-use crate::waits::{Arrival, ForOwner, Ticket, WaitingRequest};
+use crate::waiting::requests::{Ticket, WaitingRequest, load_of};
+use crate::waiting::{Arrival, arrival};
 use harbourline_types::{
     Account, Action, ActionId, Atoms, Height, Order, Output, Party, Reason, Request, SignedRequest,
 };
@@ -18,17 +17,13 @@ use std::sync::Arc;
 
 /// What to do with an action that could not run.
 #[derive(PartialEq)]
-pub(super) enum Ruling {
+pub enum Ruling {
     Wait,
     Refuse(Reason),
 }
 
 fn spends(action: &Action) -> bool {
-    matches!(action, Action::Transfer { .. }) || is_order(action)
-}
-
-fn is_order(action: &Action) -> bool {
-    action.limits().next().is_some()
+    matches!(action, Action::Transfer { .. }) || action.is_order()
 }
 
 /// Whether both set the switch, or both change one key.
@@ -77,19 +72,19 @@ impl Exchange {
         }
         let action = &signed.request.actions[position].1;
         // The bar lasts only until the admit-by time, and the order's wait could outlast that.
-        if is_order(action) && self.actions.is_barred(signed.request.admit_by, &party) {
+        if action.is_order() && self.actions.is_barred(signed.request.admit_by, &party) {
             return self.refuse(party, Reason::CancelledFirst, out);
         }
-        let (line, since) = (ForOwner(party.owner), arrival(out));
-        if let Some(place) = self.place_in_request(line, signed, action) {
-            self.cx.waits.lengthen(line, place, (party.order, position));
+        let (owner, since) = (&party.owner, arrival(out));
+        if let Some(place) = self.place_in_request(owner, signed, action) {
+            self.cx.waits.requests.lengthen(owner, place, (party.order, position));
         } else if self.try_action(party, (signed, position), (since, Ticket::MAX), out) {
             return;
         } else if !self.make_room_to_wait(&signed.request, out) {
             return self.refuse(party, Reason::Overloaded, out);
         } else {
             let (signed, actions) = (signed.clone(), VecDeque::from([(party.order, position)]));
-            self.cx.waits.push(line, WaitingRequest { signed, since, actions });
+            self.cx.waits.requests.push(WaitingRequest { signed, since, actions });
         }
         self.actions.go_on(&party.order, Stage::Waiting);
     }
@@ -98,12 +93,17 @@ impl Exchange {
     /// only whole requests (O5), so an earlier setting of the same thing would undo it.
     fn place_in_request(
         &self,
-        line: ForOwner,
+        owner: &Account,
         signed: &Arc<SignedRequest>,
         action: &Action,
     ) -> Option<(Ticket, usize)> {
-        let mut own =
-            self.cx.waits.line(line).rev().take_while(|it| Arc::ptr_eq(&it.1.signed, signed));
+        let mut own = self
+            .cx
+            .waits
+            .requests
+            .of(owner)
+            .rev()
+            .take_while(|it| Arc::ptr_eq(&it.1.signed, signed));
         if !set_the_same(action, action) {
             let last = spends(action).then(|| own.next())?;
             return last.map(|(ticket, it)| (ticket, it.actions.len()));
@@ -118,19 +118,19 @@ impl Exchange {
     /// hold more give way to it (B4).
     fn make_room_to_wait(&mut self, request: &Request, out: &mut Output) -> bool {
         let size = load_of(request);
-        let own = self.cx.waits.room().held_by(&request.owner) + size;
+        let own = self.cx.waits.requests.held_by(&request.owner) + size;
         if own > MAX_OWN_WAITING_ACTIONS {
             return false;
         }
-        while self.cx.waits.room().load() + size > MAX_WAITING_ACTIONS {
-            let Some(line) = self.cx.waits.room().heavier_than(own).map(ForOwner) else {
+        while self.cx.waits.requests.load() + size > MAX_WAITING_ACTIONS {
+            let Some(owner) = &self.cx.waits.requests.heavier_than(own) else {
                 return false;
             };
-            let (newest, _) = self.cx.waits.line(line).next_back().expect("it holds room");
+            let (newest, _) = self.cx.waits.requests.of(owner).next_back().expect("it holds room");
             let may_go = |_, _: &Request, it: &Action| !matches!(it, Action::RevokeKey { .. });
-            self.end_in_request((line, newest), may_go, Reason::Overloaded, out);
+            self.end_in_request((owner, newest), may_go, Reason::Overloaded, out);
             // Revocations wait only behind grants, so what is left goes in this commit.
-            if self.cx.waits.get_mut(line, newest).is_some() {
+            if self.cx.waits.requests.get_mut(owner, newest).is_some() {
                 break;
             }
         }
@@ -179,17 +179,17 @@ impl Exchange {
     }
 
     pub(crate) fn waiting_action(&self, owner: &Account, id: &ActionId) -> Option<&Action> {
-        self.cx.waits.action(ForOwner(*owner), id).map(|(_, action)| action)
+        self.cx.waits.requests.action(owner, id).map(|(_, action)| action)
     }
 
     fn waits_before(&self, owner: &Account, ticket: Ticket, action: ActionId) -> bool {
-        self.cx.waits.action(ForOwner(*owner), &action).is_some_and(|(other, _)| other < ticket)
+        self.cx.waits.requests.action(owner, &action).is_some_and(|(other, _)| other < ticket)
     }
 
     /// An unheard grant may pay anyone, so a key with nothing can wait for one. Such actions get only
     /// half of the room.
     fn is_crowded_out(&mut self, owner: &Account) -> bool {
-        let is_crowded = self.cx.waits.room().load() >= MAX_WAITING_ACTIONS / 2;
+        let is_crowded = self.cx.waits.requests.load() >= MAX_WAITING_ACTIONS / 2;
         if !is_crowded || self.is_ending_offers(owner, Height::MAX) {
             return false;
         }
@@ -197,7 +197,7 @@ impl Exchange {
         own.oldest.is_none() && own.staked_at.is_none()
     }
 
-    pub(super) fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {
+    pub(crate) fn rule_on_funds(&mut self, owner: &Account, arrival: Arrival) -> Ruling {
         if self.is_ending_offers(owner, arrival.height) {
             return Ruling::Wait;
         }
@@ -213,29 +213,29 @@ impl Exchange {
     }
 
     fn resume_requests(&mut self, out: &mut Output) {
-        for line in self.cx.waits.causes::<ForOwner>().collect::<Vec<_>>() {
-            for ticket in self.cx.waits.tickets(line) {
-                self.resume(line, ticket, out);
+        for owner in &self.cx.waits.requests.owners() {
+            for ticket in self.cx.waits.requests.tickets(owner) {
+                self.resume(owner, ticket, out);
             }
         }
     }
 
     /// Gives funds that have just come to the owner's waiting requests, before a new one can take them.
     fn resume_oldest(&mut self, owner: &Account, out: &mut Output) {
-        let line = ForOwner(*owner);
-        while let Some(ticket) = { self.cx.waits.line(line).next().map(|(ticket, _)| ticket) }
-            && self.resume(line, ticket, out)
+        while let Some(ticket) =
+            { self.cx.waits.requests.of(owner).next().map(|(ticket, _)| ticket) }
+            && self.resume(owner, ticket, out)
         {}
     }
 
     /// Runs a request's waiting actions in turn, and says whether none is left. It stays in the list
     /// meanwhile, as do the others, so that a stop among its actions finds them.
-    fn resume(&mut self, line: ForOwner, ticket: Ticket, out: &mut Output) -> bool {
-        while let Some(request) = self.cx.waits.get_mut(line, ticket) {
+    fn resume(&mut self, owner: &Account, ticket: Ticket, out: &mut Output) -> bool {
+        while let Some(request) = self.cx.waits.requests.get_mut(owner, ticket) {
             let (signed, since, (order, position)) =
                 (request.signed.clone(), request.since, request.actions[0]);
             self.actions.resume(&order);
-            let party = Party { order, owner: line.0 };
+            let party = Party { order, owner: *owner };
             if !self.try_action(party, (&signed, position), (since, ticket), out) {
                 self.actions.go_on(&order, Stage::Waiting);
                 return false;
@@ -243,23 +243,23 @@ impl Exchange {
             // The next action may need what a replacement frees.
             let is_ending = self.actions.stage(&(&order).into()) == Some(Stage::Ending);
             let arrival = if is_ending { arrival(out) } else { since };
-            self.cx.waits.go_on(line, ticket, arrival);
+            self.cx.waits.requests.go_on(owner, ticket, arrival);
             self.follow_through(out);
         }
         true
     }
 
     /// Refuses the owner's waiting order with this id, if there is one.
-    pub(crate) fn cancel_waiting(&mut self, order: Party, out: &mut Output) {
-        self.refuse_waiting(order, Reason::CancelledFirst, out);
-    }
-
-    pub(crate) fn refuse_waiting(&mut self, order: Party, reason: Reason, out: &mut Output) {
-        let line = ForOwner(order.owner);
+    pub(crate) fn cancel_waiting(&mut self, Party { order, owner }: Party, out: &mut Output) {
         if let Some((ticket, _)) =
-            self.cx.waits.action(line, &order.order).filter(|it| is_order(it.1))
+            self.cx.waits.requests.action(&owner, &order).filter(|it| it.1.is_order())
         {
-            self.end_in_request((line, ticket), |id, _, _| id == order.order, reason, out);
+            self.end_in_request(
+                (&owner, ticket),
+                |id, _, _| id == order,
+                Reason::CancelledFirst,
+                out,
+            );
         }
     }
 
@@ -271,20 +271,20 @@ impl Exchange {
         reason: Reason,
         out: &mut Output,
     ) {
-        for ticket in self.cx.waits.tickets(ForOwner(*owner)) {
-            self.end_in_request((ForOwner(*owner), ticket), &is_meant, reason, out);
+        for ticket in self.cx.waits.requests.tickets(owner) {
+            self.end_in_request((owner, ticket), &is_meant, reason, out);
         }
     }
 
     fn end_in_request(
         &mut self,
-        (line, ticket): (ForOwner, Ticket),
+        (owner, ticket): (&Account, Ticket),
         is_meant: impl Fn(ActionId, &Request, &Action) -> bool,
         reason: Reason,
         out: &mut Output,
     ) {
-        for order in self.cx.waits.shorten(line, ticket, is_meant) {
-            self.refuse(Party { order, owner: line.0 }, reason, out);
+        for order in self.cx.waits.requests.shorten(owner, ticket, is_meant) {
+            self.refuse(Party { order, owner: *owner }, reason, out);
         }
     }
 

@@ -1,11 +1,11 @@
 //! Finds the undecided fills that may change a balance, an order or a book (S1).
 
-use crate::book::offer::{Offer, Slot};
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::money;
+use crate::offers::{Offer, Slot};
+use crate::sweeps::Sweep;
 use crate::tables::Lookup;
-use crate::takers::Taker;
 use harbourline_commit::Undecided;
 use harbourline_types::book::Age;
 use harbourline_types::{
@@ -76,14 +76,14 @@ pub type Exposures = Lookup<Subject, Exposure>;
 pub type Undecideds = Lookup<Subject, Vec<(Height, FillId)>>;
 
 /// A broker may refuse a sweep before this group does (M5), and so may a sweep's home.
-pub fn note_stake(cx: &Context, all: &mut Exposures, taker: &Taker) {
-    if !taker.answered {
-        let (most, staked_at) = (taker.escrow(cx), Some(taker.receipt.height()));
-        let (legs, order) = (&taker.open.legs, taker.party().order);
+pub fn note_stake(cx: &Context, all: &mut Exposures, sweep: &Sweep) {
+    if !sweep.answered {
+        let (most, staked_at) = (sweep.escrow(cx), Some(sweep.receipt.height()));
+        let (legs, order) = (&sweep.open.legs, sweep.party().order);
         let is_shared = legs.iter().any(|leg| cx.payer_of(&leg.limit) != cx.group);
         let eldest = (order.group == cx.group && is_shared).then_some((legs[0].escrowed_at, order));
         let stake = Exposure { most, staked_at, eldest, ..Exposure::default() };
-        all.enter(Subject::Stakes(taker.party().owner)).add(&stake);
+        all.enter(Subject::Stakes(sweep.party().owner)).add(&stake);
     }
 }
 
@@ -117,8 +117,8 @@ impl Exchange {
         const FEW: usize = 8;
         let activity = self.offers.slot_of(order).map(|slot| self.offers[slot].activity());
         let holders = activity.into_iter().flat_map(|it| &it.holders);
-        let taker = self.takers.get(order).filter(|taker| !taker.answered);
-        let mut fills = holders.copied().chain(taker.and_then(|taker| taker.fill));
+        let sweep = self.sweeps.staked.get(order).filter(|sweep| !sweep.answered);
+        let mut fills = holders.copied().chain(sweep.and_then(|sweep| sweep.fill));
         let mut sum = Exposure::default();
         for fill in fills.by_ref().take(FEW).filter_map(|it| self.cx.engine.undecided_fill(it)) {
             sum.add(&Exposure::to(&fill, self.cx.now));
@@ -126,7 +126,7 @@ impl Exchange {
         fills.next().is_none().then_some(sum)
     }
 
-    pub(super) fn exposure_of_balance(&mut self, account: &Account) -> Exposure {
+    pub(crate) fn exposure_of_balance(&mut self, account: &Account) -> Exposure {
         self.exposure([Subject::Balance(*account), Subject::Stakes(*account), Subject::AnyBalance])
     }
 
@@ -145,9 +145,9 @@ impl Exchange {
                 note_take(&self.cx, &mut all, (self.accounts.key(take.owner), take));
             }
         }
-        for (_, taker) in self.takers.iter() {
-            if taker.fill.is_none_or(|fill| !in_doubt.contains(&fill)) {
-                note_stake(&self.cx, &mut all, taker);
+        for (_, sweep) in self.sweeps.staked.iter() {
+            if sweep.fill.is_none_or(|fill| !in_doubt.contains(&fill)) {
+                note_stake(&self.cx, &mut all, sweep);
             }
         }
         for (owner, entry) in self.unpledged_sweeps() {
@@ -160,7 +160,7 @@ impl Exchange {
     /// The sweeps that hold funds here for a first attempt in which this group has yet to pledge all.
     /// None has a certificate, but its owner may have had its refusal.
     fn unpledged_sweeps(&self) -> impl Iterator<Item = (Account, (Height, FillId))> {
-        self.takers.iter().filter_map(|(_, it)| {
+        self.sweeps.staked.iter().filter_map(|(_, it)| {
             let fill =
                 it.fill.filter(|fill| it.attempts <= 1 && !self.cx.engine.has_pledged(*fill))?;
             Some((it.party().owner, (it.receipt.height(), fill)))
@@ -211,11 +211,11 @@ impl Exchange {
             note_funds(*self.accounts.key(offer.owner), fee, escrow + offer.activity().bond);
         }
         let claimant = open.legs[0].claimant;
-        let taker = self.takers.get(&claimant.order);
-        if let Some(taker) = taker.filter(|taker| taker.fill == Some(fill.fill)) {
-            let escrow = self.cx.stake_of(&taker.open.legs, &taker.staked, &taker.fee);
-            note_funds(claimant.owner, taker.fee, escrow.unwrap_or(Atoms::MAX));
-            if !taker.answered {
+        let sweep = self.sweeps.staked.get(&claimant.order);
+        if let Some(sweep) = sweep.filter(|sweep| sweep.fill == Some(fill.fill)) {
+            let escrow = self.cx.stake_of(&sweep.open.legs, &sweep.staked, &sweep.fee);
+            note_funds(claimant.owner, sweep.fee, escrow.unwrap_or(Atoms::MAX));
+            if !sweep.answered {
                 note(Subject::Order(claimant.order), 0);
             }
         }

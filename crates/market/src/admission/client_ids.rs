@@ -1,0 +1,303 @@
+//! An id that a trader chose lets one action run, however often it is signed (O9).
+
+use crate::actions::names::series::Numbered;
+use crate::actions::names::{BOND_OWED, Fingerprint, Name, Named, Term};
+use crate::actions::{Actions, Ended, Verdict};
+use crate::exchange::Exchange;
+use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
+use harbourline_types::{
+    Action, ClientId, Duplicate, Fate, Millis, Output, Party, Reason, Record, Request,
+    SignedRequest,
+};
+use std::sync::Arc;
+
+/// How far ahead of the group's time a signer's clock is taken to be, unless a date shows more.
+const DATED_AHEAD_MS: Millis = 15_000;
+/// A date that is further ahead than this could outlast an id that is held for a day.
+const MOST_AHEAD_MS: Millis = 3_600_000;
+
+impl Exchange {
+    /// Runs the action at `position`, now or after its wait, if it can have the client id `text`.
+    pub(super) fn run_under_client_id(
+        &mut self,
+        party: Party,
+        (name, text): (Name, &ClientId),
+        (signed, position): (&Arc<SignedRequest>, usize),
+        out: &mut Output,
+    ) {
+        if self.take_client_id(party, (name, text), (&signed.request, position), out) {
+            self.run_or_wait(party, (signed, position), out);
+        }
+    }
+
+    /// Refuses an action that does not cite the last refusal under its client id, if it has one.
+    pub(super) fn check_try(&self, party: Party, request: &Request) -> Verdict {
+        let (Actions { names, tries, .. }, key) = (&self.actions, (&party.order).into());
+        let named = (!request.extras.is_empty()).then(|| names.open.of(&key)).flatten();
+        named.map_or(Ok(()), |named| named.names().try_for_each(|name| tries.check(&name, request)))
+    }
+
+    /// An order that has expired is how a client asks who holds an id, so it is no try.
+    fn only_asks(&self, action: &Action) -> bool {
+        matches!(action, Action::Place(it) if it.expires_at.is_some_and(|time| time <= self.cx.now))
+    }
+
+    /// Gives the action at `position` its client id. If another action holds that, or it cannot be
+    /// given, answers this one and returns false.
+    fn take_client_id(
+        &mut self,
+        party: Party,
+        (own, text): (Name, &ClientId),
+        (request, position): (&Request, usize),
+        out: &mut Output,
+    ) -> bool {
+        let Party { order: id, owner } = party;
+        let (asked, extras) = (&request.actions[position].1, request.extras_of(position));
+        let (term, names) = (Term::of(asked), &self.actions.names);
+        let action = Fingerprint::of(asked, extras);
+        let is_forbidden = term == Term::Ever && !self.may_transfer(request, asked);
+        // An earlier format may have filed its very bytes.
+        let exact = (text.look() != text.as_str())
+            .then(|| Name::exact(&request.namer(), text.as_str()).for_action(asked));
+        let is_held = |name: &Name| {
+            names.open.called(name).is_some()
+                || names.lapsing(name, (asked, action), self.cx.now).is_some()
+        };
+        let own = exact.filter(is_held).unwrap_or(own);
+        let name = match term {
+            Term::Ever => self.name_of_transfer(request, (own, text), (asked, action)),
+            Term::Day => own,
+            Term::Minute => self.name_for_key(request, own, text),
+        };
+        let is_question = self.only_asks(asked) || asked.limits().all(|leg| leg.lots == 0);
+        let heir =
+            (is_question && asked.is_order()).then(|| names.heir(name, self.cx.now)).flatten();
+        if let Some(first) = heir.map(|key| key.id(self.cx.group)) {
+            let (same, fate, first_action) = (false, self.fate(&first), None);
+            self.answer_duplicate(Duplicate { id, owner, first, same, fate, first_action }, out);
+            return false;
+        }
+        let (first, held, fate) = if let Some(open) = names.open.called(&name) {
+            let first = open.key.id(self.cx.group);
+            (first, open.action, self.fate(&first))
+        } else if let Some(over) = names.lapsing(&name, (asked, action), self.cx.now) {
+            let Ended { key, answer, filled } = over.ended;
+            let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
+            (key.id(self.cx.group), over.action, fate)
+        } else {
+            let is_unsure = self.may_have_forgotten(term, extras.first_tried())
+                || asked.is_order()
+                    && [own].iter().chain(&exact).any(|name| names.traces.has(name, self.cx.now))
+                || self.may_be_in_range(text, (request, position))
+                || names.heirs.all_called(name).next().is_some();
+            if self.only_asks(asked) {
+                let reason = if is_unsure { Reason::RetryTooOld } else { Reason::Expired };
+                self.refuse(party, reason, out);
+                return false;
+            }
+            let is_plain = text.is_plain() || asked.is_protective();
+            let (key, action, text) = ((&id).into(), action.under(text), text.as_str().into());
+            let alias = (own != name).then_some(own);
+            let (bonded_until, in_range, generation) = Default::default();
+            let mut named =
+                Named { name, alias, key, action, text, term, bonded_until, in_range, generation };
+            let verdict = match is_unsure {
+                // At once, since the key could gain the right during a wait, and pay under its own name.
+                _ if is_forbidden && self.signer_may_read(request) => {
+                    self.accounts.authorise(&self.cx, request, asked)
+                }
+                // It may not learn whether another key has paid, so it is never told that none has.
+                _ if is_forbidden => Err(Reason::RetryTooOld),
+                true => Err(Reason::RetryTooOld),
+                false if !is_plain => Err(Reason::HiddenCharacter),
+                false => self.find_room(party, &mut named, (request, position), out),
+            };
+            if let Err(reason) = verdict {
+                self.actions.tries.note_refusal(&self.cx, &named, out.height());
+                self.refuse(party, reason, out);
+                return false;
+            }
+            self.actions.names.open.insert(named);
+            return true;
+        };
+        let is_first = |action: &Action| {
+            let new = Fingerprint::of(action, extras);
+            held == new.under(text) || held.fits(action, new)
+        };
+        let mut same = is_first(asked);
+        let first_action = if same { None } else { self.find_restatement(asked, is_first) };
+        same |= first_action.is_some();
+        // No range bars an order with a fresh date, so the holder may have come after this one's first try.
+        if !same && !is_question && self.may_be_in_range(text, (request, position)) {
+            self.actions.tries.note_refusal_under(&self.cx, name, out.height());
+            self.refuse(party, Reason::RetryTooOld, out);
+            return false;
+        }
+        if same && asked.is_order() {
+            self.actions.retries.note((&id).into(), (&first).into(), owner);
+        }
+        self.answer_duplicate(Duplicate { id, owner, first, same, fate, first_action }, out);
+        false
+    }
+
+    /// If `action` takes back a retry, answers it with the action to
+    /// sign instead, and says so. An answer may tell only of the order that was signed for.
+    pub(crate) fn refer_to_first_try(
+        &mut self,
+        party: Party,
+        action: &Action,
+        out: &mut Output,
+    ) -> bool {
+        let (Party { order: id, owner }, group) = (party, self.cx.group);
+        let retry = action.taken_back().filter(|it| it.group == group && !action.is_bar());
+        let first = retry.and_then(|it| self.actions.retries.first_try_of((&it).into(), &owner));
+        let Some(first) = first.map(|it| it.id(group)) else {
+            return false;
+        };
+        // It changes nothing, so it must not show the order to a key that may only cancel (O7).
+        let (fate, first_action) = (Fate::Forgotten, Some(action.taking_back(first)));
+        let duplicate = Duplicate { id, owner, first, same: false, fate, first_action };
+        self.actions.names.open.remove(&(&id).into());
+        self.actions.answer(&id, Record::Duplicate(duplicate.into()), 0, out);
+        true
+    }
+
+    fn answer_duplicate(&mut self, duplicate: Duplicate, out: &mut Output) {
+        let party = Party { order: duplicate.id, owner: duplicate.owner };
+        self.actions.answer(&party.order, Record::Duplicate(duplicate.into()), 0, out);
+        self.dismiss_reductions(party, out);
+    }
+
+    /// The name under which a transfer's client id is held, or else the one to take. `own` is its key's.
+    fn name_of_transfer(
+        &self,
+        request: &Request,
+        (own, text): (Name, &ClientId),
+        asked: (&Action, Fingerprint),
+    ) -> Name {
+        let (names, shared) = (&self.actions.names, Name::new(&request.owner, text));
+        let is_held = |name: &Name| {
+            names.open.called(name).is_some() || names.lapsing(name, asked, self.cx.now).is_some()
+        };
+        let paid = self.paid_under(&request.owner, own, text);
+        if self.may_transfer(request, asked.0) {
+            return paid.or_else(|| [shared, own].into_iter().find(is_held)).unwrap_or(shared);
+        }
+        let held = paid.or(Some(shared).filter(is_held)).filter(|_| self.signer_may_read(request));
+        held.unwrap_or_else(|| self.name_for_key(request, own, text))
+    }
+
+    /// Whether the action is an order that may have run under this id, by a range.
+    fn may_be_in_range(&self, text: &ClientId, (request, position): (&Request, usize)) -> bool {
+        let (names, now) = (&self.actions.names, self.cx.now);
+        let is_recent = |time: Millis| {
+            !self.is_ahead(time, DATED_AHEAD_MS) && now + DATED_AHEAD_MS <= time + OTHER_ID_MS
+        };
+        let is_in_range = || {
+            let namer = request.namer();
+            let places =
+                |text| [Some(Numbered::any(&namer, text)), Numbered::counter(&namer, text)];
+            let spelling = text.spelling();
+            let places = [text.as_str(), &spelling].into_iter().flat_map(places);
+            places.flatten().any(|id| names.ranges.may_have(id))
+        };
+        names.ranges.are_any()
+            && request.actions[position].1.is_order()
+            && !request.extras_of(position).first_tried().is_some_and(is_recent)
+            && is_in_range()
+    }
+
+    /// Settles how a new client id will be kept, and has that paid for if it must be (O13).
+    fn find_room(
+        &mut self,
+        party: Party,
+        named: &mut Named,
+        (request, position): (&Request, usize),
+        out: &mut Output,
+    ) -> Verdict {
+        let first_tried = request.extras_of(position).first_tried();
+        // Every retry is taken for a recent one until that date, so neither a minute nor a range would do.
+        let is_ahead = first_tried.is_some_and(|time| self.is_ahead(time, DATED_AHEAD_MS));
+        let (held, room) = (self.actions.names.of_orders(), self.cx.room);
+        if is_ahead && named.term == Term::Minute && held < room.order_answers {
+            named.term = Term::Day;
+            return Ok(());
+        }
+        if named.term != Term::Day || held < room.exact_order_ids() {
+            return Ok(());
+        }
+        self.accounts.authorise(&self.cx, request, &request.actions[position].1)?;
+        if !is_ahead {
+            let spelling = request.extras_of(position).client_id().map(ClientId::spelling);
+            named.in_range =
+                spelling.and_then(|text| self.find_range(request, &text, first_tried.is_some()));
+        }
+        if named.in_range.is_none() && held >= room.free_order_ids {
+            named.bonded_until = match self.post_id_bond(party, out) {
+                Err(Reason::InDoubt) => Some(BOND_OWED),
+                until => Some(until?),
+            };
+        }
+        Ok(())
+    }
+
+    /// A range can stand for an id if it will not hold the key's next ones, or if those are dated.
+    fn find_range(&mut self, request: &Request, text: &str, is_dated: bool) -> Option<Numbered> {
+        let (namer, ranges) = (request.namer(), &mut self.actions.names.ranges);
+        let id = match is_dated {
+            true => Numbered::any(&namer, text),
+            false => Numbered::counter(&namer, text)?,
+        };
+        let has_room = ranges.len() < self.cx.room.id_series || ranges.knows(id);
+        let mut counts_up =
+            || self.accounts.has_funds(&request.owner) && ranges.counts_up(id, self.cx.now);
+        (has_room && (is_dated || counts_up())).then_some(id)
+    }
+
+    /// Gives the time at which it comes back.
+    fn post_id_bond(&mut self, party: Party, out: &mut Output) -> Result<Millis, Reason> {
+        let bond = self.afford_bond(&party.owner, self.accounts.bond(&self.cx), 0)?;
+        let until = self.cx.now + ORDER_ID_MS;
+        self.accounts.post_bond_until(party, bond, until, out);
+        Ok(until)
+    }
+
+    /// Posts the bond of an order's client id, if that has had to wait for funds (S1).
+    pub(super) fn post_owed_bond(&mut self, party: Party, out: &mut Output) -> Verdict {
+        let key = (&party.order).into();
+        if self.actions.names.open.of(&key).is_some_and(|it| it.bonded_until == Some(BOND_OWED)) {
+            let until = self.post_id_bond(party, out)?;
+            self.actions.names.open.note_bond(&key, until);
+        }
+        Ok(())
+    }
+
+    fn is_ahead(&self, time: Millis, by: Millis) -> bool {
+        time.saturating_sub(by) > self.cx.now
+    }
+
+    /// Whether an action that was first tried at `time` could have run, and lost its id since. A
+    /// transfer's id holds for good, so one with no date may be a retry of any age.
+    fn may_have_forgotten(&self, term: Term, time: Option<Millis>) -> bool {
+        let Some(time) = time.or((term == Term::Ever).then_some(0)) else { return false };
+        let earliest = time.saturating_sub(DATED_AHEAD_MS);
+        // A clock that is further ahead says nothing of when the try was made.
+        let known_since = match self.is_ahead(time, DATED_AHEAD_MS) {
+            true if term == Term::Ever => 0,
+            true => self.cx.now.saturating_sub(MOST_AHEAD_MS),
+            false => earliest,
+        };
+        if self.actions.names.known_from.is_some_and(|from| known_since < from) {
+            return true;
+        }
+        let is_cut_short = self.actions.names.cut_short_at.is_some_and(|at| at >= earliest);
+        let held_for = match term {
+            Term::Ever => return false,
+            _ if self.is_ahead(time, MOST_AHEAD_MS) => return true,
+            Term::Day if is_cut_short => OTHER_ID_MS,
+            Term::Day => ORDER_ID_MS - MOST_AHEAD_MS,
+            Term::Minute => OTHER_ID_MS,
+        };
+        self.cx.now > earliest.saturating_add(held_for)
+    }
+}

@@ -1,0 +1,64 @@
+//! Cancels, reductions and replacements that go by an order's client id (O9).
+//!
+//! Each is resolved to an order as it runs, and then goes the way of one that gave that order's id.
+
+use crate::actions::Verdict;
+use crate::exchange::Exchange;
+use crate::trading::Manner;
+use harbourline_types::{
+    Account, Action, ActionId, ClientId, Limit, NamedOrder, Order, Output, Party, Reason, Request,
+};
+
+impl Exchange {
+    pub(super) fn take_back_named(
+        &mut self,
+        party: Party,
+        (request, action): (&Request, &Action),
+        named: &NamedOrder,
+        out: &mut Output,
+    ) -> Verdict {
+        let name = self.actions.names.of_order(&request.namer(), &named.client_id);
+        let Some(order) = self.actions.names.bearer(name, self.cx.now) else {
+            self.actions.tries.note_refusal_under(&self.cx, name, out.height());
+            return Err(Reason::UnknownClientId);
+        };
+        let order = order.id(self.cx.group);
+        if self.limit_of(&party.owner, &order).is_some_and(|limit| !self.fits(named, &limit)) {
+            return Err(Reason::UnknownClientId);
+        }
+        match action.reduction() {
+            Some((market, lots)) => self.reduce(party, (&order, market, lots), request.signer, out),
+            None => self.cancel(party, &order, out),
+        }
+    }
+
+    fn fits(&self, named: &NamedOrder, limit: &Limit) -> bool {
+        let is_meant =
+            |market| market == limit.market || self.namesakes(limit.market).contains(&market);
+        named.market.is_none_or(is_meant) && named.price.is_none_or(|price| price == limit.price)
+    }
+
+    /// That of an order which a cancel could still end.
+    fn limit_of(&self, owner: &Account, order: &ActionId) -> Option<Limit> {
+        let offer = self.offers.slot_of(order).map(|slot| self.offers[slot].limit(0));
+        offer
+            .or_else(|| Some(self.edit_of(owner, order)?.order.limit))
+            .or_else(|| self.waiting_action(owner, order)?.limits().next().copied())
+    }
+
+    /// Places a replacement that takes over the client id `text`, unless it is refused.
+    pub(super) fn place_as_heir(
+        &mut self,
+        party: Party,
+        (order, manner): (&Order, Manner),
+        (namer, text): (Account, &ClientId),
+        out: &mut Output,
+    ) -> Verdict {
+        let old =
+            order.replaces.filter(|old| old.group == self.cx.group).ok_or(Reason::WrongGroup)?;
+        let (name, new) = (self.actions.names.of_order(&namer, text), (&party.order).into());
+        self.actions.names.inherit((name, text), (&old).into(), new)?;
+        self.place(party, (order, None), manner, out)
+            .inspect_err(|_| _ = self.actions.names.heirs.remove(&new))
+    }
+}
