@@ -1,4 +1,4 @@
-//! A broker's HTTP and WebSocket API, and its web page. `openapi.yaml` describes it.
+//! A broker's HTTP and WebSocket API. `openapi.yaml` describes it.
 //!
 //! It runs on threads of its own and is an ordinary client of its peer, so it verifies all that
 //! it passes on. While nobody calls, it holds no connection and sets no timer.
@@ -18,7 +18,6 @@ mod lanes;
 mod limits;
 mod metrics;
 mod own;
-mod page;
 mod render;
 mod room;
 mod routes;
@@ -31,7 +30,7 @@ pub use draft::Draft;
 pub use error::Error;
 pub use lanes::contains_panics;
 pub use limits::Limits;
-pub use own::spawn_page;
+pub use own::spawn_own;
 
 #[cfg(panic = "abort")]
 compile_error!("a panic in the API must unwind, or it would end the member");

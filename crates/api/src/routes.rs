@@ -6,9 +6,9 @@ use crate::calls::{
 };
 use crate::directory::by_market;
 use crate::lanes::{self, Lane, Lanes};
-use crate::{app::App, call::KnownParameters, door, error::Code, page, stream};
+use crate::{app::App, call::KnownParameters, door, error::Code, stream};
 use axum::http::{Method, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Router, middleware};
 use std::sync::Arc;
@@ -114,21 +114,22 @@ fn enclose(router: Router) -> Router {
 }
 
 pub fn router(lanes: &Lanes) -> Router {
-    with_page(lanes, page::WATCHING, probes())
+    let home = get(async || Html(include_str!("home.html")));
+    with_page(lanes, Router::new().route("/", home), probes())
 }
 
 /// For the trader's own program, which has no peer to probe.
-pub fn own_router(lanes: &Lanes) -> Router {
-    with_page(lanes, page::TRADING, Vec::new())
+pub fn own_router(lanes: &Lanes, page: Router) -> Router {
+    with_page(lanes, page, Vec::new())
 }
 
-fn with_page(lanes: &Lanes, half: &[page::File], probes: Routes) -> Router {
+fn with_page(lanes: &Lanes, page: Router, probes: Routes) -> Router {
     let elsewhere = |lane: &Lane, routes| {
         serve(lane, routes)
             .layer(middleware::from_fn_with_state(lane.runtime.clone(), lanes::cross))
     };
-    let files = page::routes(half).map(|(path, methods)| (path, methods, &[][..]));
-    let router = serve(&lanes.orders, order_calls().into_iter().chain(probes).chain(files))
+    let router = serve(&lanes.orders, order_calls().into_iter().chain(probes))
+        .merge(page)
         .merge(elsewhere(&lanes.reads, read_calls()))
         .merge(elsewhere(&lanes.history, history_calls()));
     enclose(router)

@@ -1,8 +1,8 @@
 //! The Rust column of docs/calls.md. It takes one call a line from the programs in
-//! `clients/python/bench`, and prints the milliseconds that each took.
+//! `clients/*/bench`, and prints the milliseconds that each took.
 
 use harbourline_client::{Client, Config, Options, Trader};
-use harbourline_types::{Action, Genesis, GroupId, MarketId, Order, TimeInForce, codec};
+use harbourline_types::{Action, Genesis, GroupId, MarketId, Order, Side, TimeInForce, codec};
 use std::{error::Error, time::Instant};
 
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;
@@ -48,6 +48,18 @@ async fn repeat(client: Client, trader: Trader, mut order: Order, ms: u128) -> V
     waits
 }
 
+/// An encoded order, or an ioc to buy.
+fn order_of(client: &Client, words: &[&str]) -> Outcome<Order> {
+    if let [market, size, price] = words {
+        let limit = client.genesis().parse_limit(market, Side::Buy, size, price)?;
+        return Ok(Order::new(limit, TimeInForce::Ioc));
+    }
+    let Action::Place(order) = codec::decode(&hex::decode(words.concat())?)? else {
+        return Err("only an order can be repeated".into());
+    };
+    Ok(order)
+}
+
 async fn waits(
     client: &Client,
     trader: &Trader,
@@ -55,9 +67,8 @@ async fn waits(
     line: &str,
 ) -> Outcome<Vec<f64>> {
     let started = Instant::now();
-    if let ["repeat", at_once, ms, action] = line.split(' ').collect::<Vec<_>>()[..]
-        && let Action::Place(order) = codec::decode(&hex::decode(action)?)?
-    {
+    if let ["repeat", at_once, ms, ref what @ ..] = line.split(' ').collect::<Vec<_>>()[..] {
+        let order = order_of(client, what)?;
         let (at_once, ms): (u32, _) = (at_once.parse()?, ms.parse()?);
         let lanes = (0..at_once).map(|_| repeat(client.clone(), trader.clone(), order.clone(), ms));
         return Ok(tokio::task::JoinSet::from_iter(lanes).join_all().await.concat());

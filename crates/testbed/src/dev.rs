@@ -87,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let fix = start_fix_gateway(&dir)?;
     let page_port = ports::reserve(LOOPBACK, 1, 1)?;
     let founding = (genesis.clone(), &*dir.join(GENESIS_FILE));
-    let page = harbourline_api::spawn_page(founding, Default::default(), page_port[0].number)?;
+    let page = harbourline_page::spawn(founding, Default::default(), page_port[0].number)?;
     network::publish_urls(&dir, &urls)?;
     let symbols: Vec<&str> = setup.assets.iter().map(|asset| &*asset.symbol).collect();
     println!("{} peers are running, four for each of {}.\n", setup.peers(), symbols.join(", "));

@@ -88,6 +88,21 @@ impl Statement {
         })
     }
 
+    /// Its rows, for showing: each cell that is not empty with its column's name, and no certificates.
+    pub fn rows<'a>(
+        &'a self,
+        genesis: &'a Genesis,
+    ) -> impl Iterator<Item = impl Iterator<Item = (&'static str, String)>> + 'a {
+        let named = |row: rows::Row| {
+            // The apostrophe is only for spreadsheets.
+            let bare = |cell: &str| cell.strip_prefix('\'').unwrap_or(cell).to_owned();
+            let cells = rows::COLUMNS.into_iter().zip(row.cells().map(bare));
+            Vec::from_iter(cells.take(rows::COLUMNS.len() - 1).filter(|it| !it.1.is_empty()))
+        };
+        let rows = rows::of(genesis, self, Layout::Current).map(named);
+        rows.filter(|cells| !cells.is_empty()).map(Vec::into_iter)
+    }
+
     pub fn write_csv(&self, genesis: &Genesis, out: impl Write) -> std::io::Result<()> {
         self.write_vouched(genesis, &[], out)
     }

@@ -1,1 +1,0 @@
-export * from "../noble/entry.js";

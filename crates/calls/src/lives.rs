@@ -1,0 +1,398 @@
+//! Works out what has become of orders, from their owner's history in the asset that they give.
+
+use crate::answers::Status;
+use crate::context::Context;
+use crate::failure::Result;
+use crate::orders::Order;
+use crate::placing::TimeInForce;
+use crate::shapes::word;
+use crate::units::value_of;
+use harbourline_client::{AccountCommit, Error, SettledTrade, Signed, Unserved};
+use harbourline_types::{
+    self as types, Action, ActionId, Escrowed, Genesis, GroupId, Height, Limit, Lots, Millis,
+    OrderDetail, Reason, Record, RecordRef,
+};
+use std::collections::{HashMap, VecDeque};
+
+/// What history has shown of one order so far.
+#[derive(Default)]
+pub struct Life {
+    receipt: Option<(Escrowed, Millis)>,
+    /// How it stood at a read, for an order whose earlier history is not at hand.
+    known: Option<OrderDetail>,
+    signed: Option<Signed>,
+    /// In the order of settling.
+    trades: VecDeque<SettledTrade>,
+    changed_at: Millis,
+    is_answered: bool,
+    has_ended: bool,
+    was_released: bool,
+    reduced_to: Option<Lots>,
+    reason: Option<Reason>,
+    /// The last record that its answer lists, which may say what a replaced order had filled.
+    last_listed: Option<RecordRef>,
+    counted: Option<Lots>,
+}
+
+fn order_of(record: &Record) -> Option<ActionId> {
+    match record {
+        Record::Escrowed(it) => Some(it.id),
+        Record::Completed(it) => Some(it.id),
+        Record::Closed(it) => Some(it.order),
+        Record::Reduced(it) => Some(it.order),
+        Record::Released { order, .. } => Some(*order),
+        _ => None,
+    }
+}
+
+/// The orders that `commit` placed, filled, reduced or ended, each once.
+pub fn touched(genesis: &Genesis, commit: &AccountCommit) -> Vec<ActionId> {
+    let traded = commit.trades(genesis).into_iter().map(|it| it.1.order);
+    let mut seen = std::collections::HashSet::new();
+    commit
+        .records()
+        .filter_map(|it| order_of(&it.1))
+        .chain(traded)
+        .filter(|id| seen.insert(*id))
+        .collect()
+}
+
+/// The lives of one account's orders in one asset.
+pub struct Lives {
+    asset: GroupId,
+    pub all: HashMap<ActionId, Life>,
+}
+
+impl Lives {
+    pub fn new(asset: GroupId) -> Lives {
+        Lives { asset, all: HashMap::new() }
+    }
+
+    /// Takes in a commit from either end of what is known, but not for orders that it `skips`.
+    pub fn note(
+        &mut self,
+        genesis: &Genesis,
+        commit: &AccountCommit,
+        is_later: bool,
+        skips: impl Fn(ActionId) -> bool,
+    ) {
+        let time = commit.proven.header().time;
+        for (_, record) in commit.records() {
+            let Some(id) = order_of(record).filter(|id| !skips(*id)) else { continue };
+            let life = self.all.entry(id).or_default();
+            life.changed_at = life.changed_at.max(time);
+            match record {
+                Record::Escrowed(receipt) => {
+                    // A group that pays for another's sweep escrows anew for each attempt.
+                    life.was_released &= !is_later;
+                    life.is_answered |= !receipt.claiming;
+                    life.receipt = Some((receipt.clone(), time));
+                }
+                Record::Completed(it) => {
+                    (life.is_answered, life.last_listed) = (true, it.fills.last().copied());
+                    (life.has_ended, life.reason) =
+                        (life.has_ended || it.resting == 0, life.reason.or(it.reason));
+                }
+                Record::Closed(it) => {
+                    (life.has_ended, life.reason) = (true, Some(it.cause.reason()))
+                }
+                Record::Reduced(it) if it.released > 0 => {
+                    life.reduced_to =
+                        Some(life.reduced_to.map_or(it.size, |size| size.min(it.size)));
+                }
+                Record::Released { .. } => life.was_released = true,
+                _ => {}
+            }
+        }
+        for signed in commit.named_actions() {
+            self.all.entry(signed.id).and_modify(|life| life.signed = Some(signed));
+        }
+        let mut trades = commit.settled_trades(genesis);
+        if !is_later {
+            trades.reverse();
+        }
+        for it in trades.into_iter().filter(|it| !skips(it.trade.order)) {
+            let life = self.all.entry(it.trade.order).or_default();
+            life.changed_at = life.changed_at.max(time);
+            if is_later { life.trades.push_back(it) } else { life.trades.push_front(it) }
+        }
+    }
+
+    pub fn asset(&self) -> GroupId {
+        self.asset
+    }
+}
+
+/// Gives an account's orders in one asset, newest first, each once its whole life is known.
+pub struct Walk {
+    lives: Lives,
+    /// The height of the next page. `None` before the first, and 0 after the last.
+    next: Option<Height>,
+    commits: VecDeque<AccountCommit>,
+    placed: VecDeque<ActionId>,
+    /// The time of the oldest commit so far.
+    pub reached: Millis,
+    pub in_doubt: Vec<types::FillId>,
+}
+
+impl Walk {
+    /// It starts at the account's commit at `from`, or else at the present.
+    pub fn new(asset: GroupId, from: Option<Height>) -> Walk {
+        let (commits, placed, in_doubt) = Default::default();
+        Walk {
+            lives: Lives::new(asset),
+            next: from,
+            commits,
+            placed,
+            reached: Millis::MAX,
+            in_doubt,
+        }
+    }
+
+    /// The next order that was placed at `since` or later.
+    pub async fn next(
+        &mut self,
+        cx: &Context,
+        since: Millis,
+    ) -> Result<Option<(ActionId, Life)>, Error> {
+        let (asset, account) = (self.lives.asset, cx.account().map_err(|_| Error::Closed)?);
+        loop {
+            if let Some(id) = self.placed.pop_front() {
+                match self.lives.all.remove_entry(&id) {
+                    Some(found) => return Ok(Some(found)),
+                    None => continue,
+                }
+            }
+            if let Some(commit) = self.commits.pop_front() {
+                self.reached = commit.proven.header().time;
+                if self.reached < since {
+                    (self.next, self.commits) = (Some(0), VecDeque::new());
+                    continue;
+                }
+                self.lives.note(&cx.genesis, &commit, false, |_| false);
+                for (_, record) in commit.records() {
+                    if let Record::Escrowed(receipt) = record {
+                        self.placed.push_front(receipt.id);
+                    }
+                }
+                continue;
+            }
+            if self.next == Some(0) {
+                return Ok(None);
+            }
+            let page =
+                match (cx.client.history(asset, account, self.next, u32::MAX).await, self.next) {
+                    (Err(Error::Unserved(why)), Some(height))
+                        if why.ends_history()
+                            && cx.client.is_before(asset, height, since).await? =>
+                    {
+                        return Ok(None);
+                    }
+                    (page, _) => page?,
+                };
+            self.in_doubt.extend(page.in_doubt);
+            (self.next, self.commits) = (Some(page.next.unwrap_or(0)), page.commits.into());
+        }
+    }
+}
+
+/// The life of an order up to the account's commit at `from`. Its time grows with the history since.
+pub async fn find_from(
+    cx: &Context,
+    (asset, from): (GroupId, Option<Height>),
+    id: ActionId,
+) -> Result<Option<Life>, Error> {
+    // Another group's clock dates a sweep that this one pays for, so that gets some slack.
+    let windows = if asset == id.group { 1 } else { 2 };
+    let since = id.admit_by.saturating_sub(windows * cx.genesis.timings.admit_window_ms);
+    let mut walk = Walk::new(asset, from);
+    while let Some((found, life)) = walk.next(cx, since).await? {
+        if found == id {
+            return Ok(Some(life));
+        }
+    }
+    Ok(None)
+}
+
+pub async fn find(cx: &Context, id: ActionId) -> Result<Option<Life>> {
+    cx.account()?;
+    cx.client.catch_up().await;
+    Ok(find_from(cx, (id.group, None), id).await?)
+}
+
+impl From<OrderDetail> for Life {
+    fn from(known: OrderDetail) -> Life {
+        let (changed_at, counted) = (known.placed_at, Some(known.counted));
+        Life { known: Some(known), is_answered: true, changed_at, counted, ..Life::default() }
+    }
+}
+
+impl Life {
+    pub fn trades(&self) -> impl Iterator<Item = &SettledTrade> {
+        self.trades.iter()
+    }
+
+    pub fn has_start(&self) -> bool {
+        self.receipt.is_some() || self.known.is_some()
+    }
+
+    /// Whether it is no more than the return of a bond, or of what was left of a taker's escrow.
+    pub fn is_only_a_release(&self) -> bool {
+        !self.has_start()
+            && self.trades.is_empty()
+            && !self.has_ended
+            && !self.is_answered
+            && self.reduced_to.is_none()
+    }
+
+    fn offer(&self) -> Option<Limit> {
+        self.known.as_ref().map(|it| it.open.limit).or_else(|| self.receipt.as_ref()?.0.offer)
+    }
+
+    /// Its market, if that is known without its request.
+    pub fn market(&self) -> Option<types::MarketId> {
+        self.offer().map(|it| it.market)
+    }
+
+    /// Fetches what the account's own records do not say.
+    async fn complete(&mut self, cx: &Context, id: ActionId) -> Result<()> {
+        if self.known.is_some() {
+            return Ok(());
+        }
+        if self.signed.is_none() {
+            let found = match cx.client.admission(id).await {
+                Err(Error::Unserved(why)) if why.ends_history() && self.offer().is_some() => None,
+                found => found?,
+            };
+            let all =
+                found.iter().filter_map(|(at, proven)| proven.get(*at)).flat_map(Signed::all_in);
+            self.signed = Vec::from_iter(all).into_iter().find(|it| it.id == id);
+        }
+        let replaces = matches!(self.signed.as_ref().map(|it| &it.action), Some(Action::Place(it)) if it.replaces.is_some());
+        if let Some(at) = self.last_listed.filter(|_| replaces && self.counted.is_none())
+            && let Record::Effects(effects) = cx.client.record(at).await?.value
+        {
+            self.counted = effects.replaced.map(|it| it.counted);
+        }
+        Ok(())
+    }
+
+    /// One for each side of a market that it pays for in `asset`. Only a sweep has several.
+    fn limits(&self, genesis: &Genesis, asset: GroupId) -> Vec<Limit> {
+        let Some(signed) = &self.signed else {
+            let whole =
+                |it: Limit| Limit { lots: it.lots.saturating_add(self.counted.unwrap_or(0)), ..it };
+            return Vec::from_iter(self.offer().map(whole));
+        };
+        let mut merged = Vec::<Limit>::new();
+        for limit in signed.action.limits() {
+            match merged.iter_mut().find(|it| (it.market, it.side) == (limit.market, limit.side)) {
+                Some(same) => {
+                    same.price = if same.side.accepts(same.price, limit.price) {
+                        same.price
+                    } else {
+                        limit.price
+                    };
+                    same.lots = same.lots.saturating_add(limit.lots);
+                }
+                None => merged.push(*limit),
+            }
+        }
+        merged.retain(|it| {
+            genesis.market(it.market).is_some_and(|pair| pair.paying_group(it.side) == asset)
+        });
+        merged
+    }
+
+    pub async fn orders(
+        &mut self,
+        cx: &Context,
+        asset: GroupId,
+        id: ActionId,
+    ) -> Result<Vec<Order>> {
+        self.complete(cx, id).await?;
+        if self.signed.is_none() && self.offer().is_none() {
+            return Err(Error::from(Unserved::NoSuchHistory).into());
+        }
+        let all =
+            self.limits(&cx.genesis, asset).into_iter().map(|limit| self.order(cx, id, limit));
+        let mut all = all.collect::<Result<Vec<_>>>()?;
+        // Only a sweep's home can say that it is unfilled.
+        all.retain(|it| id.group == asset || it.status == Status::Filled);
+        Ok(all)
+    }
+
+    fn order(&self, cx: &Context, id: ActionId, limit: Limit) -> Result<Order> {
+        let (units, known) = (cx.units(limit.market)?, self.known.as_ref());
+        let is_its =
+            |it: &&SettledTrade| (it.trade.id.market, it.trade.side) == (limit.market, limit.side);
+        let trades = Vec::from_iter(self.trades.iter().filter(is_its));
+        let traded: Lots = trades.iter().map(|it| it.trade.lots).sum();
+        let earlier = known.map_or(0, |it| it.open.filled);
+        let action = self.signed.as_ref().map(|it| &it.action);
+        let placed = if let Some(Action::Place(order)) = action { Some(order) } else { None };
+        let counted =
+            self.counted.or(self.offer().map(|it| limit.lots.saturating_sub(it.lots))).unwrap_or(0);
+        let (size, filled) = (
+            self.reduced_to.map_or(limit.lots, |it| it.min(limit.lots)),
+            counted + earlier + traded,
+        );
+        // A sweep is answered when it is certified, and its legs may settle later (F7).
+        let is_sweep = matches!(action, Some(Action::Sweep { .. }));
+        // For an order in the book, a release is the bond of its client id (O13).
+        let is_over = self.has_ended && !is_sweep
+            || self.was_released && (self.offer().is_none() || !self.is_answered);
+        let status = match (is_over, self.is_answered && !is_sweep) {
+            _ if filled >= size => Status::Filled,
+            (true, _) if filled > 0 => Status::Cancelled,
+            (true, _) => Status::Unfilled,
+            (false, true) => Status::Resting,
+            (false, false) => Status::Pending,
+        };
+        let (value, is_whole) = (value_of(trades.iter().map(|it| &it.trade)), earlier == 0);
+        let is_open = matches!(status, Status::Resting | Status::Pending);
+        if is_open {
+            cx.note_order(id, limit.market);
+        }
+        let fee = trades.iter().map(|it| it.trade.fee).sum::<Option<u64>>().filter(|_| is_whole);
+        Ok(Order {
+            id: id.to_string(),
+            client_id: self
+                .signed
+                .as_ref()
+                .map_or(known.and_then(|it| it.client_id), |it| it.client_id)
+                .map(|it| it.to_string()),
+            market: units.name.clone(),
+            side: limit.side.into(),
+            status,
+            price: units.price.format(limit.price),
+            amount: units.size.format(size),
+            filled: units.size.format(filled),
+            remaining: units.size.format(if is_open { size - filled } else { 0 }),
+            counted: units.size.format(counted),
+            cost: is_whole.then(|| units.cost(value)),
+            average: units.average(value, traded.into()).filter(|_| is_whole),
+            fee: fee.map(|it| {
+                cx.money(units.pair.paying_group(limit.side), units.paid(limit.side).format(it))
+            }),
+            time_in_force: match (placed.map(|it| it.tif), known) {
+                (Some(types::TimeInForce::Gtc), _) => Some(TimeInForce::Gtc),
+                (Some(types::TimeInForce::Ioc), _) => Some(TimeInForce::Ioc),
+                (Some(types::TimeInForce::Fok), _) => Some(TimeInForce::Fok),
+                (Some(types::TimeInForce::PostOnly), _) => Some(TimeInForce::PostOnly),
+                (None, known) => known
+                    .map(|it| if it.post_only { TimeInForce::PostOnly } else { TimeInForce::Gtc }),
+            },
+            expires_at: placed.map_or(known.and_then(|it| it.open.expires_at), |it| it.expires_at),
+            replaces: placed.and_then(|it| it.replaces).map(|it| it.to_string()),
+            reason: self.reason.filter(|_| !is_open && status != Status::Filled).map(word),
+            placed_at: self
+                .receipt
+                .as_ref()
+                .map(|it| it.1)
+                .or(known.map(|it| it.placed_at))
+                .unwrap_or(0),
+            changed_at: self.changed_at,
+        })
+    }
+}

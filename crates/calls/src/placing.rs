@@ -1,0 +1,293 @@
+//! New orders: from their terms to an action, what they would cost, and their answers.
+
+use crate::answers::{Answer, Outcome, Placed};
+use crate::context::{Context, lock, parse, parse_some};
+use crate::failure::{Result, bad};
+use crate::orders::Receipt;
+use crate::shapes::Side;
+use crate::table::Stream;
+use crate::units::{Money, Units};
+use futures_util::{StreamExt, future::try_join_all, stream};
+use harbourline_client::pricing::{self, Quantity};
+use harbourline_client::{Error, Options};
+use harbourline_types::{self as types, Action, Fate, Level, Limit, Millis, Order, Reason, limits};
+use std::sync::Arc;
+
+words! {
+    pub enum TimeInForce { Gtc, Ioc, Fok, PostOnly }
+}
+
+given! {
+    /// A broker's fee, on top of what each trade costs.
+    #[derive(Debug, PartialEq, serde::Serialize)]
+    pub struct Fee {
+        pub to: String,
+        /// In millionths.
+        pub ppm: u32,
+    }
+
+    /// With no `price` it is a market order: an ioc whose limit is `slippage` past the best price.
+    pub struct NewOrder {
+        pub market: String,
+        pub side: Side,
+        /// In the base asset, such as `"0.25"`. It is never rounded.
+        pub amount: Option<String>,
+        /// For a market buy, in place of `amount`: the most to spend, fee included.
+        pub cost: Option<String>,
+        /// The worst price to accept.
+        pub price: Option<String>,
+        /// A fraction of the best price; by default, 0.01.
+        pub slippage: Option<f64>,
+        /// By default `gtc`, or for a market order `ioc`.
+        pub time_in_force: Option<TimeInForce>,
+        /// When what remains is released, in milliseconds since 1970.
+        pub expires_at: Option<Millis>,
+        /// Your own name for it, which makes the call safe to repeat.
+        pub client_id: Option<String>,
+        /// When you first tried this `clientId`.
+        pub first_tried: Option<Millis>,
+        pub fee: Option<Fee>,
+        /// Sends a gtc or post-only order unsealed, as a maker's quote. If it crosses, a custodian could buy first.
+        pub quote: Option<bool>,
+        /// Also hides your key from brokers.
+        pub seal: Option<bool>,
+    }
+
+    pub struct NewOrders {
+        pub orders: Vec<NewOrder>,
+    }
+
+    pub struct WhatIf {
+        pub order: NewOrder,
+        /// The funds that `mostAmount` is worked out for, in the asset that the order gives.
+        pub available: Option<String>,
+    }
+}
+
+shown! {
+    /// What an order would do against the verified book as it now stands.
+    pub struct Preview {
+        /// As they would be signed.
+        pub amount: String,
+        pub price: String,
+        /// The best price on the other side.
+        pub best: Option<String>,
+        /// How much would trade at once, and for how much of the quote asset.
+        pub filled: String,
+        pub cost: String,
+        pub average: Option<f64>,
+        /// What all of it comes to in the quote asset, if the rest of a limit order trades at its price.
+        pub total: String,
+        /// The fee on that.
+        pub fee: Money,
+        /// What it locks until it ends, fee included.
+        pub escrow: Money,
+        /// How far its limit is past the best price, as a fraction of that.
+        pub through_book: f64,
+        /// Whether that is over 5%, and so probably a slip of the hand.
+        pub is_far_through_book: bool,
+        /// The largest amount that `available` pays for at this limit.
+        pub most_amount: Option<String>,
+    }
+
+    #[serde(tag = "step")]
+    pub enum Progress {
+        /// It has its id, and is on its way.
+        Sent { id: String },
+        /// Its own group has escrowed it. It may not be in the book yet, and may still be refused.
+        Saved { receipt: Receipt },
+        Answered { order: Box<Placed> },
+    }
+}
+
+pub fn fee_of(fee: &Option<Fee>) -> Result<Option<types::Fee>> {
+    let read = |&Fee { ref to, ppm }| match ppm <= limits::MAX_FEE_PPM {
+        true => Ok(types::Fee { to: parse(to)?, ppm }),
+        false => Err(bad(format!("a fee is at most {} ppm", limits::MAX_FEE_PPM))),
+    };
+    fee.as_ref().map(read).transpose()
+}
+
+impl Context {
+    /// The levels that an order on `side` would meet, best first.
+    async fn facing(&self, units: &Units, side: Side, depth: u32) -> Result<Vec<Level>> {
+        let live = lock(&self.books).get(&units.id).and_then(|it| it.upgrade());
+        if let Some(Ok(book)) = live.and_then(|it| it.borrow().clone()) {
+            return Ok(if side == Side::Buy { book.asks } else { book.bids });
+        }
+        let pages =
+            self.client.half_book(units.id, types::Side::from(side).opposite(), depth).await?;
+        Ok(pages.into_iter().flat_map(|page| page.value.levels).collect())
+    }
+}
+
+impl NewOrder {
+    fn options(&self) -> Result<Options> {
+        let (quote, seal) = (self.quote == Some(true), self.seal == Some(true));
+        let (client_id, first_tried) = (parse_some(&self.client_id)?, self.first_tried);
+        Ok(Options { client_id, first_tried, quote, seal, ..Options::default() })
+    }
+
+    /// A market order needs the `best` price that faces it.
+    fn order(&self, units: &Units, best: Option<Level>) -> Result<Order> {
+        let (side, fee) = (self.side.into(), fee_of(&self.fee)?);
+        let limit = match (&self.price, &self.amount, &self.cost) {
+            (Some(_), ..) if self.slippage.is_some() => {
+                return Err(bad("give a price or a slippage, not both"));
+            }
+            (Some(price), Some(amount), None) => units.limit(self.side, amount, price)?,
+            (Some(_), ..) => return Err(bad("an order with a price needs an amount, and no cost")),
+            (None, amount, cost) => {
+                let quantity = match (amount, cost) {
+                    (Some(amount), None) => Quantity::Size(units.size.parse(amount)?),
+                    (None, Some(cost)) => Quantity::Cost(units.quote.parse(cost)?),
+                    _ => return Err(bad("a market order needs either an amount or a cost")),
+                };
+                let slippage = self.slippage.unwrap_or(pricing::SLIPPAGE);
+                let terms =
+                    pricing::MarketOrder { market: units.id, side, quantity, slippage, fee };
+                terms.limit(units.pair, best.map(|it| it.price)).map_err(bad)?
+            }
+        };
+        let tif = match (self.time_in_force, self.price.is_some()) {
+            (Some(TimeInForce::Ioc), _) | (None, false) => types::TimeInForce::Ioc,
+            (Some(TimeInForce::Fok), _) => types::TimeInForce::Fok,
+            (Some(TimeInForce::Gtc) | None, true) => types::TimeInForce::Gtc,
+            (Some(TimeInForce::PostOnly), true) => types::TimeInForce::PostOnly,
+            (Some(_), false) => return Err(bad("a market order is ioc or fok")),
+        };
+        Ok(Order { limit, tif, expires_at: self.expires_at, replaces: None, fee })
+    }
+
+    pub async fn action(&self, cx: &Context) -> Result<(Action, Options)> {
+        let units = cx.market(&self.market, Some(self.side.into())).await?;
+        let best = match self.price {
+            Some(_) => None,
+            None => cx.facing(&units, self.side, 1).await?.first().copied(),
+        };
+        Ok((Action::Place(self.order(&units, best)?), self.options()?))
+    }
+
+    /// A market order is priced anew at each try, so the ledger takes its repeat for another order.
+    async fn unless_repeat(
+        &self,
+        cx: &Context,
+        error: Error,
+    ) -> Result<harbourline_client::Answer, Error> {
+        let Error::ClientIdUsed { answer, .. } = &error else { return Err(error) };
+        let types::Record::Duplicate(duplicate) = &answer.record else { return Err(error) };
+        let Some(Action::Place(again)) = answer.facts.signed.as_ref().map(|it| &it.action) else {
+            return Err(error);
+        };
+        if self.price.is_some() {
+            return Err(error);
+        }
+        let (first, fate): (_, Fate) = (duplicate.first, duplicate.fate.clone());
+        let first = cx.client.holding_duplicate(answer).first_answer(first, fate).await;
+        let first = first.map_err(|_| Error::Unresolved(duplicate.first))?;
+        match first.facts.signed.as_ref().map(|it| &it.action) {
+            Some(Action::Place(order))
+                if pricing::is_same_market_order(order, again, self.cost.is_some()) =>
+            {
+                Ok(first)
+            }
+            Some(_) => Err(error),
+            None => Err(Error::Delayed { id: first.id, delay: harbourline_client::Delay::Pruned }),
+        }
+    }
+}
+
+pub async fn create_order(cx: &Context, new: NewOrder) -> Result<Placed> {
+    loop {
+        let (action, options) = new.action(cx).await?;
+        let market = action.limits().next().map(|it| it.market);
+        let result = match cx.client.act(cx.trader()?, action, options).await {
+            Err(error) => new.unless_repeat(cx, error).await,
+            answer => answer,
+        };
+        let may_have_moved = match &result {
+            Err(Error::Refused { reason, .. }) => *reason == Reason::MarketDelisted,
+            Ok(answer) => {
+                new.price.is_none() && !answer.is_repeat && answer.facts.status() == "unfilled"
+            }
+            _ => false,
+        };
+        let present = match may_have_moved {
+            true => cx.look_up(&new.market, Some(new.side.into())).await.ok().map(|it| it.id),
+            false => None,
+        };
+        if result.is_ok() || present.is_none_or(|it| Some(it) == market) {
+            return cx.show(result).await;
+        }
+    }
+}
+
+pub async fn create_orders(cx: &Context, NewOrders { orders }: NewOrders) -> Result<Vec<Outcome>> {
+    let actions = try_join_all(orders.iter().map(|it| it.action(cx))).await?;
+    crate::trading::send_all(cx, actions).await
+}
+
+pub async fn start_order(cx: &Context, new: NewOrder) -> Result<Stream<Progress>> {
+    let (action, trader) = (new.action(cx).await?, cx.trader()?.clone());
+    let sent = cx.client.send(&trader, vec![action]).await?.pop().ok_or(Error::Closed)??;
+    let (cx, first) = (cx.clone(), Progress::Sent { id: sent.id.to_string() });
+    let rest = async move {
+        let receipt = sent.receipt(&trader).await.ok().flatten();
+        let saved = receipt
+            .and_then(|it| cx.receipt(&it).ok())
+            .map(|receipt| Ok(Progress::Saved { receipt }));
+        let answered = async move {
+            let result = match sent.answer().await {
+                Err(error) => new.unless_repeat(&cx, error).await,
+                answer => answer,
+            };
+            match cx.show(result).await? {
+                Answer::Placed(order) => Ok(Progress::Answered { order }),
+                _ => Err(Error::Nonsense.into()),
+            }
+        };
+        stream::iter(saved).chain(stream::once(answered))
+    };
+    Ok(stream::iter([Ok(first)]).chain(stream::once(rest).flatten()).boxed())
+}
+
+pub async fn preview_order(
+    cx: &Context,
+    WhatIf { order: new, available }: WhatIf,
+) -> Result<Preview> {
+    let units: Arc<Units> = cx.market(&new.market, None).await?;
+    let levels = cx.facing(&units, new.side, limits::MAX_PAGE).await?;
+    let Order { limit, fee, tif, .. } = new.order(&units, levels.first().copied())?;
+    let (Limit { side, price, lots, .. }, best) = (limit, levels.first().map(|it| it.price));
+    let (mut filled, mut value) = pricing::would_fill(&limit, &levels);
+    if tif == types::TimeInForce::PostOnly || tif == types::TimeInForce::Fok && filled < lots {
+        (filled, value) = (0, 0);
+    }
+    let rests = matches!(tif, types::TimeInForce::Gtc | types::TimeInForce::PostOnly);
+    let rest = if rests { u128::from(lots - filled) } else { 0 };
+    let total = value + rest * u128::from(price);
+    let paid = match side {
+        types::Side::Buy => total.saturating_mul(units.pair.tick.into()),
+        types::Side::Sell => (u128::from(filled) + rest) * u128::from(units.pair.lot),
+    };
+    let escrow =
+        pricing::escrow(units.pair, &limit, fee).ok_or_else(|| bad("no asset has that much"))?;
+    let money = |atoms| cx.money(units.pair.paying_group(side), units.paid(side).format(atoms));
+    let available = available.map(|it| units.paid(side).parse(&it)).transpose()?;
+    let through_book = best.map_or(0.0, |best| pricing::through_book(side, price, best));
+    Ok(Preview {
+        amount: units.size.format(lots),
+        price: units.price.format(price),
+        best: best.map(|it| units.price.format(it)),
+        filled: units.size.format(filled),
+        cost: units.cost(value),
+        average: units.average(value, filled.into()),
+        total: units.cost(total),
+        fee: money(fee.map_or(0, |it| it.on(paid.min(escrow.into()) as u64))),
+        escrow: money(escrow),
+        through_book,
+        is_far_through_book: through_book > pricing::FAR_THROUGH_BOOK,
+        most_amount: available
+            .map(|it| units.size.format(pricing::most_lots(units.pair, (side, price), fee, it))),
+    })
+}
