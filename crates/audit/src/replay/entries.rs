@@ -1,7 +1,6 @@
 //! A paying group gives its books the orders that were signed, in order of escrow, and no end that
 //! nobody asked for (D2). A sender also leaves what its keepers' histories must be held against.
 
-use super::rule::{Has, Rule};
 use super::{Replay, actions::Signed, orders::Order};
 use crate::Map;
 use crate::sides::{Answer, Sent, Trace};
@@ -62,10 +61,8 @@ impl Signing {
             _ => return None,
         };
         let expires_at = expires_at.filter(|time| *time != Millis::MAX);
-        // An offer from older rules enters with only what those kept of its signing (D25).
-        let delegate = signed.delegate.filter(|_| signed.rules.has(Rule::SignedClaims));
-        let stamp = signed.stamp.filter(|_| signed.rules.has(Rule::CitedHeights));
-        let (signer, serial) = (KeyMark::of_signer(&party.owner, delegate), Serial::of(stamp));
+        let (signer, serial) =
+            (KeyMark::of_signer(&party.owner, signed.delegate), Serial::of(signed.stamp));
         let order =
             Placing { party, signer, serial, limit, tif, expires_at, named, counted: 0, date: 0 };
         let counts = signed.stamp.is_some() && !signed.full_size;
@@ -116,7 +113,8 @@ impl Replay {
         let order = Placing {
             party: Party { order: id, owner: offer.owner },
             signer: offer.signer,
-            serial: Serial::of(offer.origin.stamp),
+            // Rules that kept no height of an order kept no serial either.
+            serial: Serial::of(offer.origin.stamp.filter(|_| offer.origin.height > 0)),
             limit: Limit { lots: offer.size(), ..offer.parts[0].limit },
             counted: 0,
             tif: offer.tif,

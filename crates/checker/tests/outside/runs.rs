@@ -33,7 +33,14 @@ pub fn run(options: &str) -> Vec<Event> {
     command.args(["--assets", "4", "--traders", "8", "--port", "9100"]).args(options.split(' '));
     let output = command.output().unwrap();
     let said = [output.stderr, output.stdout].concat();
-    assert!(output.status.success(), "`run {options}` failed:\n{}", String::from_utf8_lossy(&said));
+    if !output.status.success() {
+        let record = dir.path().with_extension("record");
+        let kept = std::fs::rename(dir.path().join("record"), &record).map(|()| record);
+        panic!(
+            "`run {options}` failed, with the record {kept:?}:\n{}",
+            String::from_utf8_lossy(&said)
+        );
+    }
     log::read(&dir.path().join("record")).unwrap()
 }
 

@@ -70,6 +70,9 @@ pub fn keeps_real_time(view: &View, tally: &mut Tally) {
     // For each market, the last to be sent of the orders that have run, and of those that traded as they did.
     let mut latest = HashMap::<u64, [Option<(u64, Id)>; 2]>::new();
     let mut ran = HashSet::new();
+    let takers =
+        view.steps.fills.iter().rev().filter_map(|(id, it)| Some((it.picks.as_ref()?.0, *id)));
+    let first_fills = HashMap::<_, _>::from_iter(takers);
     follow(view, |book, happening| {
         let Happening::Runs(waiter, picks) = *happening else { return };
         let Some(id) = waiter.entry.placing().map(|it| it.party.order) else { return };
@@ -89,12 +92,8 @@ pub fn keeps_real_time(view: &View, tally: &mut Tally) {
             );
         }
         *any = Some((act.sent_us(), id)).max(*any);
-        let has_traded = |pick: &crate::entries::Pick| {
-            act.trades
-                .iter()
-                .any(|it| [it.trade.claimant.order, it.trade.offer.order].contains(&pick.maker))
-        };
-        if picks.iter().any(has_traded) {
+        let fill = first_fills.get(&id).filter(|_| !picks.is_empty());
+        if fill.is_some_and(|fill| view.settled.contains_key(&(book.keeper, *fill))) {
             *traded = Some((act.sent_us(), id)).max(*traded);
         }
     });
