@@ -70,9 +70,9 @@ impl Entry {
         }
     }
 
-    /// Whether it takes offers back, and so waits for the delay and any fence (D10).
+    /// Whether it waits for the delay and any fence, as all do on which an offer's end hangs (D8, D10).
     pub fn is_end(&self) -> bool {
-        self.target().is_some() || matches!(self, Self::Stop { .. })
+        self.target().is_some() || matches!(self, Self::Stop { .. } | Self::Restore { .. })
     }
 }
 

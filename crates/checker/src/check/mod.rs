@@ -74,7 +74,7 @@ enum Arises {
 }
 
 /// Each check of a promise in docs/promises.md, under the name that a report gives it.
-const CHECKS: [(&str, Check, Arises); 63] = [
+const CHECKS: [(&str, Check, Arises); 64] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -88,7 +88,7 @@ const CHECKS: [(&str, Check, Arises); 63] = [
     ("no receipt lost", orders::no_receipt_lost, Always),
     ("offers stay fillable", orders::stay_fillable, Always),
     ("gone means gone", gone::truly_gone, Sometimes),
-    ("sweeps hide nothing", book::picks::sweeps_hide_nothing, Alone),
+    ("sweeps hide nothing", book::hidden::sweeps_hide_nothing, Alone),
     ("assets conserved", money::conserved, Always),
     ("no double spend", money::no_double_spend, Always),
     ("no overfill", fills::no_overfill, Always),
@@ -106,7 +106,8 @@ const CHECKS: [(&str, Check, Arises); 63] = [
     ("books keep real time", book::order::keeps_real_time, Alone),
     ("picks are on offer", book::picks::are_on_offer, Alone),
     ("picks settle", book::picks::all_settle, Alone),
-    ("holds are kept", book::picks::holds_are_kept, Sometimes),
+    ("holds are kept", book::hidden::holds_are_kept, Sometimes),
+    ("contended is true", book::hidden::contended_is_true, Alone),
     ("ends wait their turn", book::ends::wait_their_turn, Alone),
     ("ends close offers", book::ends::close_offers, Alone),
     ("waits have causes", book::waits::have_causes, Alone),

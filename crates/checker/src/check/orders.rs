@@ -144,6 +144,7 @@ impl<'a> Enders<'a> {
             Cause::CancelAll => self.all.contains_key(&(act.request.owner, id.group)),
             Cause::Expired => order.expires_at.is_some_and(|expiry| expiry <= time),
             Cause::WouldTake => order.tif == Tif::PostOnly,
+            // `reasons` and `book::hidden` judge these.
             Cause::SelfTrade | Cause::Delisted | Cause::Contended => true,
             Cause::DeadMansSwitch => {
                 let settings = self.settings.get(&(act.request.owner, id.group));

@@ -99,6 +99,16 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
     require!(tally, counted == to_count, "{id:?} counts {counted}, and not {to_count}");
     let adds_up = !act.request.counts_fills() || counted == before + least + reserved;
     require!(tally, adds_up, "{id:?} was told {told:?}, which does not add up");
+    // It was sized by what had been picked. If less than that traded, it must not stay.
+    let is_sized = act.is_unplaced()
+        || act.counted() == counted
+        || act.counted() > counted && act.is_contended();
+    require!(
+        tally,
+        is_sized,
+        "{id:?} was placed less {} lots, and counts {counted}",
+        act.counted()
+    );
     if !act.is_unplaced() {
         require!(tally, counted < limit.lots, "{id:?} was placed, though it was told {told:?}");
         return;
@@ -111,6 +121,8 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
             }
             // Only in a fault, which `calm` sees to (D18).
             Reason::GroupUnreachable => true,
+            // Only beside a fault or a hidden offer, which `book::hidden` sees to.
+            Reason::Contended => true,
             // Fills held all that was left of the old offer.
             Reason::NothingToReplace => {
                 view.acts[old].resting().is_some_and(|it| it.limit.lots == least + reserved)

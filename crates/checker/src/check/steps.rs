@@ -4,7 +4,7 @@ use crate::entries::{Entry, Move, Pick, Placing, Word};
 use crate::evidence::Certified;
 use crate::log::Event;
 use crate::wire::{FillId, Id, Key, Message, Record, Ref, Side, Step, Trade};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 #[derive(Default)]
 pub struct Fill<'a> {
@@ -45,6 +45,9 @@ pub struct Steps<'a> {
     pub ends: HashMap<Id, (&'a Certified, u64)>,
     /// By keeper, sender and number, where the keeper said that each entry had taken effect.
     pub done: HashMap<(u16, u16, u64), Ref>,
+    /// The replacements that their book turned down, and that came again as plain orders (D12).
+    pub entered_again: HashSet<Id>,
+    replacements: HashSet<Id>,
     pub answers: HashMap<Id, &'a Certified>,
     /// By owner and market, where the paying group gave each stop to the book.
     pub stops: HashMap<(Key, u64), Vec<&'a Certified>>,
@@ -80,10 +83,16 @@ impl<'a> Steps<'a> {
             Record::Ran { market, moves } => {
                 self.books.entry(*market).or_default().push((found, moves));
                 for made in moves {
-                    if let Move::Entered(ticket, entry) = made
-                        && ticket.side == Side::Sell
-                    {
-                        self.add_stop(found, entry);
+                    let Move::Entered(ticket, entry) = made else { continue };
+                    match entry {
+                        Entry::Replace { order, .. } => {
+                            _ = self.replacements.insert(order.party.order)
+                        }
+                        Entry::Place { order, .. } => {
+                            self.entered_again.extend(self.replacements.take(&order.party.order))
+                        }
+                        _ if ticket.side == Side::Sell => self.add_stop(found, entry),
+                        _ => {}
                     }
                 }
             }
@@ -110,7 +119,9 @@ impl<'a> Steps<'a> {
                     if let Entry::End { order, .. } = *entry {
                         self.ends.entry(order).or_insert((found, number));
                     }
-                    self.bids.extend(entry.placing().map(|it| (it.party.order, (found.at, it))));
+                    if let Some(order) = entry.placing() {
+                        self.bids.entry(order.party.order).or_insert((found.at, order));
+                    }
                     self.add_stop(found, entry);
                 }
             }

@@ -6,8 +6,8 @@ use crate::evidence::Certified;
 use crate::log::{Admission, Call, Event, Reply};
 use crate::signing::action_id;
 use crate::wire::{
-    Action, Digest, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Record, Ref, Replaced,
-    Request, Tif, Trade,
+    Action, Cause, Digest, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Reason, Record, Ref,
+    Replaced, Request, Tif, Trade,
 };
 use anyhow::{Result, bail};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -134,17 +134,28 @@ impl<'a> Act<'a> {
         })
     }
 
-    /// The lots that a replacement's size counts as filled already. If no client got its answer, the receipt shows them.
+    /// The lots that a replacement was spared of its signed size. Its receipt shows them if it may rest.
     pub fn counted(&self) -> u64 {
         let Action::Place(Order { replaces: Some(_), limit, .. }) = self.action else { return 0 };
-        let by_receipt = || match self.receipt()?.record {
-            Record::Escrowed { offer: Some(offer), .. } if self.answered.is_none() => {
-                limit.lots.checked_sub(offer.lots)
-            }
+        let by_receipt = match self.receipt().map(|it| &it.record) {
+            Some(Record::Escrowed { offer: Some(offer), .. }) => limit.lots.checked_sub(offer.lots),
             _ => None,
         };
-        let told = self.effects().and_then(|(replaced, _)| Some(replaced?.counted));
-        told.or_else(by_receipt).filter(|_| self.request.counts_fills()).unwrap_or_default()
+        let told = || self.effects().and_then(|(replaced, _)| Some(replaced?.counted));
+        by_receipt.or_else(told).filter(|_| self.request.counts_fills()).unwrap_or_default()
+    }
+
+    /// Whether it ended, or was refused, because of a fill that was undecided or failed (D12, D15).
+    pub fn is_contended(&self) -> bool {
+        let answers = self.answers(action_id(self.request)).map(|it| it.1);
+        self.story.iter().copied().chain(answers).any(|it| {
+            matches!(
+                it.record,
+                Record::Closed { cause: Cause::Contended, .. }
+                    | Record::Refused { reason: Reason::Contended, .. }
+                    | Record::Completed { reason: Some(Some(Reason::Contended)), .. }
+            )
+        })
     }
 
     /// Whether it is a replacement that closed its old order, and then escrowed nothing (O3).

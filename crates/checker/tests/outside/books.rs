@@ -1,7 +1,7 @@
 //! Keepers that break one rule of their book each, beside the same story told truly.
 
 use crate::story::{Story, Taken, end, id, place, placing, sweep};
-use harbourline_checker::entries::{Entry, Move, Scope, Serial};
+use harbourline_checker::entries::{Entry, Move, Placing, Scope, Serial};
 use harbourline_checker::wire::{Bytes, Reason, Side::*, Tif::*};
 
 #[track_caller]
@@ -113,7 +113,7 @@ fn a_cross_that_is_left_or_cleared_out_of_turn_is_caught() {
     let verdict =
         |taker, taken| crossed(|story| _ = story.bind(taker, taken)).verdict("no offer is passed");
     assert_eq!(verdict(40, &[(10, 1, 100)]), "");
-    is_caught(verdict(30, &[(10, 1, 100)]), "ahead of the better");
+    is_caught(verdict(30, &[(10, 1, 100)]), "ahead of");
     is_caught(verdict(10, &[(40, 1, 102)]), "not the newer");
     is_caught(crossed(|_| {}).verdict("no offer is passed"), "crossed");
 }
@@ -239,4 +239,75 @@ fn a_sweep_that_waits_behind_an_older_one_or_too_long_is_caught() {
     is_caught(waiting(6, &[10], "no deadlock"), "no younger sweep");
     assert_eq!(waiting(4, &[1001], "waits have causes"), "");
     is_caught(waiting(4, &[1001, 1], "waits have causes"), "past its time");
+}
+
+#[test]
+fn an_order_that_goes_far_past_tied_or_held_lots_is_caught() {
+    let past_a_tie = |order, taken: &[Taken]| {
+        let mut story = tied();
+        story.buy(50, 2, 101, &[(30, 2, 101)]);
+        [(60, 105), (70, 106)].into_iter().for_each(|(order, price)| story.ask(order, 1, price));
+        story.after(2250);
+        story.run(order, taken);
+        story.verdict("sweeps hide nothing").contains("far past")
+    };
+    let near = [(60, 1, 105)];
+    assert!(!past_a_tie(placing(80, Buy, 2, 105, Gtc), &near));
+    assert!(past_a_tie(placing(80, Buy, 2, 106, Ioc), &[(60, 1, 105), (70, 1, 106)]));
+    assert!(past_a_tie(placing(80, Buy, 2, 106, Gtc), &near));
+    let past_a_hold = |price| {
+        let story = editing(|story| {
+            story.ask(60, 1, price);
+            story.buy(50, 5, price, &[(20, 2, 100), (30, 2, 101), (60, 1, price)]);
+        });
+        story.verdict("holds are kept")
+    };
+    assert_eq!(past_a_hold(105), "");
+    is_caught(past_a_hold(106), "from under");
+}
+
+#[test]
+fn orders_of_an_outage_that_cross_out_of_the_order_of_their_dates_are_caught() {
+    let healed = |taker, taken| {
+        let mut story = Story::new(0);
+        story.make(Move::Down(Reason::GroupUnreachable));
+        for (order, side, price, date) in [
+            (10, Sell, 100, 2),
+            (20, Buy, 101, 1),
+            (30, Buy, 102, 3),
+            (40, Buy, 103, 4),
+            (50, Sell, 100, 2),
+        ] {
+            story.run(Placing { date, ..placing(order, side, 1, price, Gtc) }, &[]);
+        }
+        story.make(Move::Up);
+        story.bind(10, &[(20, 1, 101)]);
+        story.bind(taker, taken);
+        story.verdict("no offer is passed")
+    };
+    assert_eq!(healed(30, &[(50, 1, 100)]), "");
+    is_caught(healed(40, &[(50, 1, 100)]), "ahead of");
+    is_caught(healed(50, &[(40, 1, 103)]), "not the newer");
+}
+
+#[test]
+fn a_self_trade_that_ends_an_offer_or_hides_it_within_the_delay_is_caught() {
+    let passed = || {
+        let mut story = three_asks(50);
+        story.buy(11, 1, 100, &[(20, 1, 100)]);
+        story.enter(Sell, Entry::Restore { market: 0, side: Sell, offer: id(10) });
+        story
+    };
+    let ended_after = |ms| {
+        let mut story = passed();
+        let ticket = story.enter(Buy, Entry::Displace { market: 0, side: Sell, offer: id(10) });
+        story.after(ms);
+        story.make(Move::Released(ticket));
+        story.verdict("ends wait their turn")
+    };
+    assert_eq!(ended_after(50), "");
+    is_caught(ended_after(49), "by a self-trade");
+    let mut story = passed();
+    story.buy(50, 1, 100, &[(20, 1, 100)]);
+    is_caught(story.verdict("no offer is passed"), "and passed");
 }

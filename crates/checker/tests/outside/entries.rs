@@ -128,3 +128,30 @@ fn a_bids_trade_that_is_dated_at_its_expiry_is_caught() {
     });
     assert!(forgery.says("claims in order", "expired at"));
 }
+
+#[test]
+fn an_order_that_is_called_contended_for_nothing_is_caught() {
+    let mut forgery = Forgery::calm();
+    let siege = |it: &Event| if let Event::Siege { ioc, .. } = it { Some(*ioc) } else { None };
+    let ioc = forgery.0.iter().find_map(siege).unwrap();
+    forgery.refuse(ioc, Reason::Contended);
+    assert!(forgery.breaks("contended is true"));
+    let cut_short =
+        change!(Record::Closed { cause: cause @ Cause::Expired, .. } => *cause = Cause::Contended);
+    assert!(Forgery::calm().edit(cut_short).breaks("contended is true"));
+}
+
+#[test]
+fn an_edit_that_stays_though_it_counted_what_never_traded_is_caught() {
+    let mut forgery = Forgery::new();
+    let is_edit = |it: &&mut Request| {
+        matches!(it.actions[0].1, Action::Place(Order { replaces: Some(_), .. }))
+    };
+    let edits =
+        HashSet::<Id>::from_iter(forgery.requests().filter(is_edit).map(|it| action_id(it)));
+    forgery.edit_all(|it| match &mut it.record {
+        Record::Escrowed { id, offer: Some(limit), .. } if edits.contains(id) => limit.lots -= 1,
+        _ => {}
+    });
+    assert!(forgery.says("answers tell all", "was placed less"));
+}

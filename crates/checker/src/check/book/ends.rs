@@ -1,5 +1,6 @@
 //! No end takes effect ahead of its delay or of an order that was placed first, and its offers then close (D10, D13).
 
+use super::state::Offer;
 use super::{Book, Happening, Waiter, follow};
 use crate::check::view::View;
 use crate::check::{Tally, require};
@@ -7,7 +8,7 @@ use crate::entries::{Entry, Move};
 use crate::wire::{Id, Side};
 use std::collections::{BTreeSet, HashMap};
 
-/// An end waits for its market's delay. An ask's also waits until every bid that the sender had placed before it heard
+/// An end, also by a self-trade, waits for its market's delay. An ask's also waits until every bid that the sender had placed before it heard
 /// of that end is in the book, or for a fill's deadline.
 pub fn wait_their_turn(view: &View, tally: &mut Tally) {
     // For each market: its bids that are yet to be entered, by the sender's commit that placed them, and when it was last down.
@@ -19,6 +20,7 @@ pub fn wait_their_turn(view: &View, tally: &mut Tally) {
         placed.insert(*id, receipt.min(sent.height));
         coming.entry(order.limit.market).or_default().insert((placed[id], *id));
     }
+    let mut restored = BTreeSet::new();
     follow(view, |book, happening| {
         if book.down.is_some() {
             down_at.insert(book.market, book.now.step);
@@ -29,7 +31,27 @@ pub fn wait_their_turn(view: &View, tally: &mut Tally) {
                 let id = entry.placing().map(|it| it.party.order);
                 id.and_then(|id| Some(coming.remove(&(*placed.get(&id)?, id))));
             }
+            Happening::Runs(&Waiter { entry: &Entry::Displace { offer, .. }, .. }, _)
+                if book.offer(offer).is_some() =>
+            {
+                let has_waited = restored.contains(&offer)
+                    || book.waiters.values().any(|it| {
+                        let has_waited = book.now.time
+                            >= it.entered.time + view.genesis.cancel_delay(book.market);
+                        matches!(*it.entry, Entry::Restore { offer: id, .. } if id == offer)
+                            && has_waited
+                    });
+                require!(
+                    tally,
+                    has_waited,
+                    "{offer:?} ended at {:?} by a self-trade, ahead of its delay",
+                    book.now.at
+                );
+            }
             Happening::Runs(end, _) if end.entry.is_end() => {
+                if let Entry::Restore { offer, .. } = *end.entry {
+                    restored.insert(offer);
+                }
                 let was_down = down_at.get(&book.market) >= Some(&end.entered.step);
                 judge(book, end, was_down, coming.first().copied(), tally);
             }
@@ -67,8 +89,9 @@ fn judge(
 pub fn close_offers(view: &View, tally: &mut Tally) {
     follow(view, |book, happening| {
         let Happening::Runs(end, _) = *happening else { return };
-        let ends = |picked| !matches!(*end.entry, Entry::Reduce { lots, .. } if lots > picked);
-        for offer in book.covered(end).into_iter().filter(|it| it.free() > 0 && ends(it.picked)) {
+        let ends =
+            |it: &Offer| !matches!(*end.entry, Entry::Reduce { lots, .. } if !it.is_ended_by(lots));
+        for offer in book.covered(end).into_iter().filter(|it| it.free() > 0 && ends(it)) {
             let (id, at) = (offer.id(), book.now.at);
             let Some(act) =
                 view.acts.get(&id).filter(|it| it.resting().is_some() && it.receipt().is_some())

@@ -1,10 +1,11 @@
 //! Follows each market's book through its keeper's `Ran` records, so that checks can judge every step.
 //!
 //! It chooses nothing itself. The keeper says when each entry came and took effect, and the fills say what it picked.
-//! [`order`] holds those moments against the traders' own clock, [`picks`] and [`ends`] judge what was done in them,
+//! [`order`] holds those moments against the traders' own clock, [`picks`], [`hidden`] and [`ends`] judge what was done in them,
 //! and [`waits`] how long they took to come.
 
 pub mod ends;
+pub mod hidden;
 pub mod order;
 pub mod picks;
 mod state;

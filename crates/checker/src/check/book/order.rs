@@ -9,7 +9,8 @@ use crate::request::Extra;
 use crate::wire::{Action, Id, Limit, Record};
 use std::collections::{HashMap, HashSet};
 
-/// Each order is entered once, on its own side, and with the terms that its owner signed.
+/// Each order is entered once, but for a replacement that comes again as a plain order (D12). It is
+/// on its own side, and has the terms that its owner signed.
 pub fn entered_as_signed(view: &View, tally: &mut Tally) {
     let mut entered = HashSet::new();
     follow(view, |book, happening| {
@@ -27,7 +28,7 @@ pub fn entered_as_signed(view: &View, tally: &mut Tally) {
             _ => {
                 let Some(order) = entry.placing() else { return };
                 let act = view.acts.get(&order.party.order);
-                entered.insert(order.party.order)
+                entered.insert((order.party.order, entry.target()))
                     && (order.limit.market, order.limit.side) == (book.market, ticket.side)
                     && act.is_some_and(|act| is_as_signed(view, act, entry, order))
             }
@@ -78,6 +79,9 @@ pub fn keeps_real_time(view: &View, tally: &mut Tally) {
         let Some(id) = waiter.entry.placing().map(|it| it.party.order) else { return };
         let Some(act) = view.acts.get(&id) else { return };
         let [any, traded] = latest.entry(book.market).or_default();
+        if waiter.entry.target().is_some() && view.steps.entered_again.contains(&id) {
+            return;
+        }
         ran.insert(id);
         if let Some(back_us) = answered_us(id, act) {
             let is_calm =

@@ -1,13 +1,12 @@
 //! Each order gets the best that its book has for it, and nothing that the book does not have (D4, D7, D12, D15, D16).
 
 use super::state::{Offer, lots_of};
-use super::{Book, Happening, Waiter, Want, follow, longest_tie};
+use super::{Book, Happening, Want, follow, longest_tie};
 use crate::check::calm::Troubles;
 use crate::check::reads::Heights;
 use crate::check::view::{Act, View};
 use crate::check::{Tally, require};
-use crate::entries::{Entry, Move, Pick, Ticket};
-use crate::log::Event;
+use crate::entries::{Entry, Move, Pick};
 use crate::wire::{Id, Limit, Reason, Record, Side, Tif};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,7 +34,13 @@ pub fn none_passed(view: &View, tally: &mut Tally) {
         _ if book.is_blind || book.down.is_some() => {}
         Happening::Runs(waiter, picks) => {
             if let [want] = book.wants(waiter.entry)[..] {
-                judge_picks(book, want, matches!(waiter.entry, Entry::Sweep(_)), picks, tally);
+                judge_picks(
+                    book,
+                    want,
+                    (matches!(waiter.entry, Entry::Sweep(_)), u64::MAX),
+                    picks,
+                    tally,
+                );
             }
         }
         Happening::Uncrosses(id, picks) => judge_uncrossing(book, id, picks, tally),
@@ -57,32 +62,49 @@ fn want_of(offer: &Offer) -> Want<'static> {
     Want { id: offer.id(), owner: offer.owner(), limit, named: &[], is_all_or_none: false }
 }
 
-fn judge_picks(book: &Book, want: Want, is_sweep: bool, picks: &[Pick], tally: &mut Tally) {
+/// `newer` is the age of a taker that rests. It passes those that are newer still.
+fn judge_picks(
+    book: &Book,
+    want: Want,
+    (is_sweep, newer): (bool, u64),
+    picks: &[Pick],
+    tally: &mut Tally,
+) {
     let Some(last) =
         picks.iter().filter_map(|it| book.offer(it.maker)).max_by_key(|it| it.priority)
     else {
         return;
     };
-    let best = book.left_for(want, is_sweep, picks).first().map(|it| it.0);
+    let best =
+        book.left_for(want, is_sweep, picks).into_iter().map(|it| it.0).find(|it| it.age < newer);
     let passed = best.filter(|it| it.priority < last.priority).map(Offer::id);
     let (id, taken, at) = (want.id, last.id(), book.now.at);
     require!(tally, passed.is_none(), "{id:?} took {taken:?} at {at:?}, and passed {passed:?}");
 }
 
+/// Lots that come back go to the best price. Orders that rested while the book was down take in the order of their dates.
 fn judge_uncrossing(book: &Book, id: Id, picks: &[Pick], tally: &mut Tally) {
     let (taker, at) = (book.offer(id), book.now.at);
     let is_newer = |taker: &&Offer| {
-        let mut makers = picks.iter().filter_map(|it| book.offer(it.maker));
-        taker.free() >= lots_of(picks, None) && makers.all(|it| it.priority.2 < taker.priority.2)
+        let is_older =
+            |it: &Offer| it.age < taker.age || it.rested_down && it.order.date == taker.order.date;
+        taker.free() >= lots_of(picks, None)
+            && picks.iter().filter_map(|it| book.offer(it.maker)).all(is_older)
     };
     let taker = taker.filter(is_newer);
     require!(tally, taker.is_some(), "{id:?} took at {at:?}, and was not the newer of a cross");
     let Some(taker) = taker else { return };
-    judge_picks(book, want_of(taker), false, picks, tally);
+    judge_picks(book, want_of(taker), (false, taker.age), picks, tally);
     if let Some(maker) = picks.first().and_then(|it| book.offer(it.maker)) {
-        let first = book.left_for(want_of(maker), false, &[]).first().map(|it| it.0);
-        let ahead = first.filter(|it| it.priority < taker.priority).map(Offer::id);
-        require!(tally, ahead.is_none(), "{id:?} took at {at:?}, ahead of the better {ahead:?}");
+        let is_ahead = |it: &&Offer| match (it.rested_down, taker.rested_down) {
+            (true, true) => it.age < taker.age && it.order.date < taker.order.date,
+            (false, true) => true,
+            (true, false) => false,
+            (false, false) => it.priority < taker.priority,
+        };
+        let mut rivals = book.left_for(want_of(maker), false, &[]).into_iter().map(|it| it.0);
+        let ahead = rivals.find(is_ahead).map(Offer::id);
+        require!(tally, ahead.is_none(), "{id:?} took at {at:?}, ahead of {ahead:?}");
     }
 }
 
@@ -97,13 +119,16 @@ pub fn gets_what_is_offered(view: &View, tally: &mut Tally) {
                 || book.stops_at_own(order)
                 || !book.is_sure_to_run(waiter.entry)
         });
-        // An order may stop short of a price that only a sweep's tie makes the best.
+        // An order may stop short of going far past hidden lots, which `hidden` judges.
+        let is_contended = view.acts.get(&want.id).is_some_and(Act::is_contended);
         let is_tied = book
             .ties
             .values()
             .flat_map(|it| &it.picks)
-            .any(|pick| book.offer(pick.maker).is_some_and(|offer| want.meets(offer)));
-        if book.is_blind || book.down.is_some() || is_barred || is_tied {
+            .any(|pick| book.offer(pick.maker).is_some_and(|it| want.meets(it)));
+        let is_stopped =
+            if waiter.entry.placing().is_some() { is_contended } else { is_tied || is_contended };
+        if book.is_blind || book.down.is_some() || is_barred || is_stopped {
             return;
         }
         let got = lots_of(picks, None);
@@ -181,129 +206,6 @@ fn lacks_of<'a>(view: &View, heights: &Heights, id: Id, act: &Act<'a>) -> Option
         })
     };
     (is_short && halves.len() == legs.len().max(1)).then(|| legs.into_iter().map(lack).collect())?
-}
-
-/// No order passes, or comes up short of, lots that a sweep had picked when it came, until that sweep's deadline.
-/// So failing sweeps keep no offer from a taker (D15).
-pub fn sweeps_hide_nothing(view: &View, tally: &mut Tally) {
-    follow(view, |book, happening| {
-        let Happening::Runs(waiter, picks) = *happening else { return };
-        let (Some(order), &[want]) = (waiter.entry.placing(), &book.wants(waiter.entry)[..]) else {
-            return;
-        };
-        if book.down.is_some()
-            || book.is_blind
-            || book.stops_at_own(order)
-            || !book.is_sure_to_run(waiter.entry)
-        {
-            return;
-        }
-        let is_awaited = |since: super::When| {
-            since.step < waiter.entered.step && book.now.time < since.time + longest_tie(view)
-        };
-        let tied = book.ties.values().filter(|it| is_awaited(it.since)).flat_map(|it| &it.picks);
-        let tied = Vec::from_iter(tied.filter(|pick| {
-            book.offer(pick.maker)
-                .is_some_and(|it| it.is_sure && want.meets(it) && it.owner() != want.owner)
-        }));
-        let (got, more) = (lots_of(picks, None), tied.iter().map(|it| it.lots).sum::<u64>());
-        let rank = |pick: &Pick| super::rank(want.limit.side.opposite(), pick.price);
-        let is_better = tied.iter().any(|it| picks.iter().any(|got| rank(it) < rank(got)));
-        let offered = book.lots_left(want, false, &[]);
-        let would_help = !want.is_all_or_none || offered + more >= want.limit.lots;
-        let is_short = got < want.limit.lots && more > 0 && would_help;
-        let (id, at) = (want.id, book.now.at);
-        require!(
-            tally,
-            !is_better && !is_short,
-            "{id:?} ran at {at:?}, and did not wait for {tied:?}"
-        );
-    });
-    let troubles = Troubles::of(view);
-    for event in view.events {
-        let Event::Siege { offer, ioc } = event else { continue };
-        let Some(act) = view.acts.get(ioc) else { continue };
-        let Some((call, _)) = act.answers(*ioc).next() else { continue };
-        if troubles.is_calm(act.sent_us() / 1000, call.back_us / 1000) {
-            require!(tally, act.filled() > 0, "failing sweeps kept {offer:?} from {ioc:?}");
-        }
-    }
-}
-
-/// A waiting order has what it would have taken on arrival: no later order picks that, and no later end takes it back (D12).
-pub fn holds_are_kept(view: &View, tally: &mut Tally) {
-    let mut holds = BTreeMap::<(u64, Ticket), Vec<(Id, u64)>>::new();
-    follow(view, |book, happening| {
-        let waiter_of = |&(market, ticket): &(u64, Ticket)| {
-            book.waiters.get(&ticket).filter(|_| market == book.market && book.down.is_none())
-        };
-        holds.retain(|key, _| waiter_of(key).is_some_and(|it| is_undisturbed(book, it)));
-        match *happening {
-            Happening::Moves(&Move::Waits { ticket, holds: does_hold }) => {
-                holds.remove(&(book.market, ticket));
-                let is_new = |it: &&Waiter| it.entered.step + 1 == book.now.step;
-                let waiter = book.waiters.get(&ticket).filter(is_new).filter(|_| does_hold);
-                holds.extend(
-                    waiter.and_then(|it| Some(((book.market, it.ticket), hold(book, it)?))),
-                );
-            }
-            Happening::Runs(_, picks) | Happening::Uncrosses(_, picks) => {
-                for (key, held) in &holds {
-                    let holder = &book.waiters[&key.1];
-                    let ended = match *happening {
-                        Happening::Runs(end, _) if end.entered.step > holder.entered.step => {
-                            book.covered(end)
-                        }
-                        _ => Vec::new(),
-                    };
-                    let is_lost = |(id, lots): &&(Id, u64)| {
-                        let taken = lots_of(picks, Some(*id));
-                        let is_taken =
-                            book.offer(*id).is_some_and(|it| taken > 0 && it.free() < lots + taken);
-                        is_taken || ended.iter().any(|it| it.id() == *id)
-                    };
-                    let (lost, at, entry) = (held.iter().find(is_lost), book.now.at, holder.entry);
-                    require!(tally, lost.is_none(), "{at:?} took {lost:?} from under {entry:?}");
-                }
-            }
-            _ => {}
-        }
-    });
-}
-
-/// Whether nothing has touched the order that it replaces, if any, and it cannot expire or be stopped first.
-fn is_undisturbed(book: &Book, waiter: &Waiter) -> bool {
-    let Some(order) = waiter.entry.placing().filter(|it| it.expires_at.is_none()) else {
-        return false;
-    };
-    let old = waiter.entry.target();
-    let disturbs = |other: &Waiter| match *other.entry {
-        Entry::Stop { owner, .. } => owner == order.party.owner,
-        ref entry => old.is_some() && entry.target() == old && other.ticket != waiter.ticket,
-    };
-    old.is_none_or(|id| {
-        book.offer(id)
-            .is_some_and(|it| it.is_sure && it.picked == 0 && it.order.expires_at.is_none())
-    }) && !book.waiters.values().any(disturbs)
-}
-
-/// What it holds, if that is certain: no other waiter wants the same, and no offer in its way is its owner's or in doubt.
-fn hold(book: &Book, waiter: &Waiter) -> Option<Vec<(Id, u64)>> {
-    let &[want] = &book.wants(waiter.entry)[..] else { return None };
-    let (mut left, mut held) = (want.limit.lots, Vec::new());
-    let rivals = book.rivals(want, false);
-    for offer in book.within(want).filter(|it| it.free() > 0) {
-        if left == 0 {
-            break;
-        }
-        if !offer.is_sure || offer.owner() == want.owner || rivals.iter().any(|it| it.meets(offer))
-        {
-            return None;
-        }
-        held.push((offer.id(), offer.free().min(left)));
-        left -= offer.free().min(left);
-    }
-    (!held.is_empty() && !book.is_blind && is_undisturbed(book, waiter)).then_some(held)
 }
 
 /// With no fault, each pick is granted and settles (D7), and no market goes down (D17).

@@ -4,7 +4,7 @@ use super::{When, crosses, rank};
 use crate::check::view::View;
 use crate::entries::{Entry, Move, Pick, Placing, Sweeping, Ticket};
 use crate::evidence::Certified;
-use crate::wire::{FillId, Id, Key, Limit, Reason, Side, Tif};
+use crate::wire::{FillId, Id, Key, Limit, Party, Reason, Side, Tif};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// Side, then price, then the step at which it came to rest (D4).
@@ -13,6 +13,10 @@ pub type Priority = (Side, u64, u64);
 pub struct Offer<'a> {
     pub order: &'a Placing,
     pub priority: Priority,
+    /// Says which of two that cross is the newer: the step at which it came to rest, unless its book was down (D16).
+    pub age: u64,
+    /// Until the end of the commit in which that book came up.
+    pub rested_down: bool,
     /// The step at which its entry came.
     entered: u64,
     /// These three count what the orders that it replaced had picked.
@@ -28,6 +32,8 @@ pub struct Waiter<'a> {
     pub ticket: Ticket,
     pub entry: &'a Entry,
     pub entered: When,
+    /// Whether the keeper says that it holds what it would take.
+    pub holds: bool,
 }
 
 /// What a sweep that has not ended has picked.
@@ -61,6 +67,9 @@ pub struct Book<'a> {
     pub ties: BTreeMap<Ticket, Tie<'a>>,
     fills: HashMap<FillId, (Id, &'a [Pick])>,
     pub down: Option<Reason>,
+    /// The step since which it has been down.
+    down_since: u64,
+    has_come_up: bool,
     /// The last question whose answer the keeper has told it of.
     pub heard: u64,
     /// While picks that made no fill have yet to come back.
@@ -76,15 +85,34 @@ impl Offer<'_> {
         self.order.party.owner
     }
 
+    /// Whether a reduction to this size leaves nothing of it, and so is a cancel (D11).
+    pub fn is_ended_by(&self, lots: u64) -> bool {
+        lots <= self.picked && lots < self.size
+    }
+
     pub fn free(&self) -> u64 {
         self.size.saturating_sub(self.picked)
     }
 }
 
-impl Want<'_> {
+impl<'a> Want<'a> {
+    pub fn of(order: &'a Placing) -> Self {
+        let (Party { order: id, owner }, limit) = (order.party, order.limit);
+        Self {
+            id,
+            owner,
+            limit,
+            named: order.named.as_slice(),
+            is_all_or_none: order.tif == Tif::Fok,
+        }
+    }
+
     pub fn meets(&self, offer: &Offer) -> bool {
-        crosses(offer.order.limit, self.limit)
-            && (self.named.is_empty() || self.named.contains(&offer.id()))
+        self.would_meet(offer.id(), offer.order.limit)
+    }
+
+    pub fn would_meet(&self, offer: Id, limit: Limit) -> bool {
+        crosses(limit, self.limit) && (self.named.is_empty() || self.named.contains(&offer))
     }
 }
 
@@ -106,6 +134,8 @@ impl<'a> Book<'a> {
             ties,
             fills,
             down: None,
+            down_since: 0,
+            has_come_up: false,
             heard: 0,
             is_blind: false,
         }
@@ -157,11 +187,8 @@ impl<'a> Book<'a> {
         }
         let order = entry.placing().filter(|it| it.tif != Tif::PostOnly);
         let want = |order: &'a Placing| Want {
-            id: order.party.order,
-            owner: order.party.owner,
             limit: Limit { lots: self.size_of(entry, order).0, ..order.limit },
-            named: order.named.as_slice(),
-            is_all_or_none: order.tif == Tif::Fok,
+            ..Want::of(order)
         };
         Vec::from_iter(order.map(want))
     }
@@ -171,7 +198,10 @@ impl<'a> Book<'a> {
         let Entry::Replace { old, counts_picks, most_picked, .. } = *entry else {
             return (order.limit.lots, order.counted);
         };
-        match self.offer(old).filter(|old| old.free() > 0 && old.picked <= most_picked) {
+        // Its group enters it again if the book cannot yet tell its size.
+        let old =
+            self.offer(old).filter(|_| !self.view.steps.entered_again.contains(&order.party.order));
+        match old.filter(|old| old.free() > 0 && old.picked <= most_picked) {
             Some(old) if counts_picks => (order.limit.lots.saturating_sub(old.picked), old.picked),
             Some(_) => (order.limit.lots, 0),
             None => (0, 0),
@@ -181,6 +211,9 @@ impl<'a> Book<'a> {
     /// Takes a commit's time, at which offers expire (D14).
     pub(super) fn begin(&mut self, commit: &Certified) {
         (self.now.at, self.now.time) = (commit.at, commit.time);
+        if self.down.is_none() && std::mem::take(&mut self.has_come_up) {
+            self.offers.values_mut().for_each(|it| it.rested_down = false);
+        }
         while let Some((_, id)) = self.expiries.first().copied().filter(|it| it.0 <= commit.time) {
             self.expiries.pop_first();
             self.remove(id);
@@ -196,12 +229,12 @@ impl<'a> Book<'a> {
         let entry = waiter.entry;
         let placed = entry.placing().map(|order| (order, self.size_of(entry, order)));
         let was_sure = self.is_sure_to_run(entry);
-        if !matches!(entry, Entry::Sweep(_)) && self.down.is_none() {
+        if !matches!(entry, Entry::Sweep(_)) && self.down.is_none() && !self.has_delay() {
             self.wants(entry).into_iter().for_each(|want| self.doubt_own(want, picks));
         }
         match *entry {
             Entry::Reduce { order, lots, .. }
-                if self.offer(order).is_some_and(|it| it.picked < lots) =>
+                if self.offer(order).is_some_and(|it| !it.is_ended_by(lots)) =>
             {
                 self.offer_mut(order).into_iter().for_each(|it| it.size = it.size.min(lots));
             }
@@ -220,9 +253,14 @@ impl<'a> Book<'a> {
             let (id, side) = (order.party.order, order.limit.side);
             let priority = (side, rank(side, order.limit.price), self.now.step);
             let (size, picked, spent) = (lots + counted, counted, counted);
-            let (entered, is_sure) = (waiter.entered.step, was_sure && !self.stops_at_own(order));
-            self.offers
-                .insert(priority, Offer { order, priority, entered, size, picked, spent, is_sure });
+            let is_sure = was_sure
+                && !self.stops_at_own(order)
+                && !self.view.acts.get(&id).is_some_and(|it| it.is_contended());
+            let (entered, age, rested_down) =
+                (waiter.entered.step, self.now.step, self.down.is_some());
+            let offer =
+                Offer { order, priority, age, rested_down, entered, size, picked, spent, is_sure };
+            self.offers.insert(priority, offer);
             self.places.insert(id, priority);
             self.expiries.extend(order.expires_at.map(|time| (time, id)));
         }
@@ -251,7 +289,12 @@ impl<'a> Book<'a> {
         by_key && crossing.any(|it| it.owner() == order.party.owner)
     }
 
-    /// An order ends its owner's offers that lie before its last pick, or all that it meets if it comes up short.
+    /// In such a market others can take an offer that its owner has passed, until it closes (D8).
+    fn has_delay(&self) -> bool {
+        self.view.genesis.cancel_delay(self.market) > 0
+    }
+
+    /// An order sets aside its owner's offers that lie before its last pick, or all that it meets if it comes up short.
     fn doubt_own(&mut self, want: Want, picks: &[Pick]) {
         let is_short = lots_of(picks, None) < want.limit.lots;
         let last = picks.iter().filter_map(|it| self.places.get(&it.maker)).max().copied();
@@ -277,9 +320,7 @@ impl<'a> Book<'a> {
         let bids = free(Side::Buy).take_while(|bid| crosses(bid.order.limit, best.order.limit));
         let pairs = bids.flat_map(|bid| {
             let asks = free(Side::Sell).take_while(|ask| crosses(bid.order.limit, ask.order.limit));
-            asks.map(
-                move |ask| if ask.priority.2 < bid.priority.2 { [ask, bid] } else { [bid, ask] },
-            )
+            asks.map(move |ask| if ask.age < bid.age { [ask, bid] } else { [bid, ask] })
         });
         pairs.collect()
     }
@@ -349,30 +390,52 @@ impl<'a> Book<'a> {
         for pick in picks {
             self.unpick(pick.maker, pick.lots, if has_settled { pick.lots } else { 0 });
         }
-        own_offers.iter().filter(|_| has_settled).for_each(|id| self.remove(*id));
+        own_offers.iter().filter(|_| has_settled).for_each(|id| self.doubt(&[*id]));
+    }
+
+    /// The orders that came to rest meanwhile count in the order of their dates, whenever they arrived (D16).
+    fn come_up(&mut self) {
+        self.has_come_up = true;
+        let since = self.down.take().map_or(u64::MAX, |_| self.down_since);
+        let mut late = Vec::from_iter(self.offers.values_mut().filter(|it| it.age > since));
+        let mut ages = Vec::from_iter(late.iter().map(|it| it.age));
+        ages.sort_unstable();
+        late.sort_by_key(|it| (it.order.date, it.age));
+        late.into_iter().zip(ages).for_each(|(offer, age)| offer.age = age);
     }
 
     /// A move that runs no entry and states no pick.
     pub(super) fn apply(&mut self, made: &'a Move) {
         match *made {
             Move::Entered(ticket, ref entry) => {
-                self.waiters.insert(ticket, Waiter { ticket, entry, entered: self.now });
+                self.waiters
+                    .insert(ticket, Waiter { ticket, entry, entered: self.now, holds: false });
             }
             Move::Bound { .. } => self.is_blind = true,
             Move::Unbound => self.is_blind = false,
             Move::FillEnded(fill) => self.end_fill(fill),
             Move::SweepEnded { ticket, has_settled } => self.end_sweep(ticket, has_settled),
-            Move::Down(reason) => self.down = Some(reason),
-            Move::Up => self.down = None,
+            Move::Down(reason) => {
+                if self.down.replace(reason).is_none() {
+                    self.down_since = self.now.step;
+                }
+            }
+            Move::Up => self.come_up(),
+            Move::Waits { ticket, holds } => {
+                self.waiters.get_mut(&ticket).into_iter().for_each(|it| it.holds = holds)
+            }
             Move::Heard(question) => self.heard = question,
-            Move::Released(_) | Move::Waits { .. } | Move::Swept { .. } | Move::Uncrosses => {}
+            Move::Released(_) | Move::Swept { .. } | Move::Uncrosses => {}
         }
     }
 
     /// The most that other entries which wait may keep from `want`: what orders hold, and for a sweep also what other
     /// sweeps wait for (D12, D15). The choosiest come first.
     pub fn rivals(&self, want: Want, is_sweep: bool) -> Vec<Want<'a>> {
-        let waiting = self.waiters.values().filter(|it| is_sweep || it.entry.placing().is_some());
+        let waiting = self
+            .waiters
+            .values()
+            .filter(|it| it.holds || is_sweep && matches!(it.entry, Entry::Sweep(_)));
         // A replacement holds what it would have had on arrival, and its old offer may have traded since.
         let as_signed = |entry: &'a Entry| {
             let lots = entry.placing().map(|it| it.limit.lots);

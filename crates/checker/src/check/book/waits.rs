@@ -1,6 +1,7 @@
 //! Nothing waits in a book without cause, and no sweeps wait for each other in a ring (D10, D15, C5).
 
-use super::{Book, Happening, Waiter, follow, longest_tie};
+use super::hidden::is_far_past;
+use super::{Book, Happening, Waiter, Want, follow, longest_tie};
 use crate::check::view::View;
 use crate::check::{Tally, require};
 use crate::entries::{Entry, Move, Ticket};
@@ -70,7 +71,7 @@ fn is_alone(entry: &Entry) -> bool {
 /// The commit by which its delay has passed, and its fence if it has one.
 fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
     let (view, entered) = (book.view, waiter.entered);
-    if !waiter.entry.is_end() && !matches!(waiter.entry, Entry::Restore { .. }) {
+    if !waiter.entry.is_end() {
         return entered.at.height;
     }
     let after = |ms| {
@@ -90,21 +91,29 @@ fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
 }
 
 /// One owner's entries may wait for each other. Any other waits only for an order or sweep that wants an offer of its
-/// owner's, and a sweep for one that wants what it does.
+/// owner's, or one that it cannot pass: a sweep or a take for any that it wants, and an order for one far from its limit.
 fn may_wait_for<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>) -> bool {
     let owner = owner_of(book.view, waiter.entry);
-    let is_sweep = matches!(waiter.entry, Entry::Sweep(_));
-    let wants_the_same =
-        |offer| is_sweep && book.wants(waiter.entry).iter().any(|it| it.meets(offer));
+    let cannot_pass = |offer| match waiter.entry.placing() {
+        Some(order) => {
+            Want::of(order).meets(offer)
+                && (order.named.is_some() || is_far_past(offer, order.limit.price))
+        }
+        None => book.wants(waiter.entry).iter().any(|it| it.meets(offer)),
+    };
+    // The order that it ends may have expired since.
+    let ended =
+        waiter.entry.target().and_then(|id| Some((id, book.view.acts.get(&id)?.resting()?.limit)));
     owner == owner_of(book.view, other.entry)
         || book.wants(other.entry).into_iter().any(|want| {
-            book.within(want).any(|offer| Some(offer.owner()) == owner || wants_the_same(offer))
+            ended.is_some_and(|(id, limit)| want.would_meet(id, limit))
+                || book.within(want).any(|offer| Some(offer.owner()) == owner || cannot_pass(offer))
         })
 }
 
 /// When a sweep last picked something that it wants, or the order that it changes.
 fn last_tie<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Option<u64> {
-    let wants = book.wants(waiter.entry);
+    let wants = waiter.entry.placing().map_or(book.wants(waiter.entry), |it| vec![Want::of(it)]);
     let changed = waiter.entry.target().filter(|_| !matches!(waiter.entry, Entry::End { .. }));
     let concerns = |id| {
         Some(id) == changed

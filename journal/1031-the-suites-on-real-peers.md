@@ -1,0 +1,25 @@
+# The suites on real peers, on the one book
+
+Most had never run on it. These are all the tests outside the ledger's own that changed, for a second reader.
+
+| Test | Why it failed | Now |
+|---|---|---|
+| `trading::an_edit_keeps_what_it_does_not_name_*`, and Python's of that name | A post-only edit that would take was refused. It now ends its old offer (D12). | Demands `would_take`, nothing filled and no open order |
+| `trading::verify_finds_offline_that_a_proof_leaves_out_a_last_claim` | It needed a claim that trades nothing, and used the owner's own take. That has no `Claimed` now. | A sweep whose other leg fails. The assertions are the same. |
+| `http_streams::a_group_that_is_out_of_reach_*` | A bid's answer is `Completed` (D9). | Demands that, with all of it resting |
+| `http_streams::thousands_of_subscribers_*` | So its account changes twice. | Demands both updates, and then still a heartbeat |
+| `growing::everywhere::a_key_ends_no_offer_in_an_asset_*` | A key with both grants ended the owner's bid. It now ends only what it signed (D8). | `a_key_ends_only_offers_that_it_signed`, which has both cases |
+| Python's `test_room.py`, three failed and two hung | The mock said "crowded" only in answers to posts. A bid now takes a read as well, which cleared that. A real broker says it in every answer. | The mock does too, and its wait has a limit. |
+| The checker's `a_claim_that_is_queued_past_its_time_*` | Nothing queues. | `an_entry_that_waits_for_nothing_*`. Any `Queued` record is now a breach. |
+| `an_ioc_that_failing_sweeps_starve_*_once_the_market_is_sheltered` | No shelter | Caught with no threshold |
+| `sweeps_that_wait_for_each_other_*` | It forged queues. | `a_sweep_that_waits_behind_an_older_one_*` |
+| `offers_at_the_best_price_that_never_trade_*` | It forged signed prices, which "entered as signed" now catches first. | Forges the entries |
+| `a_late_switch_is_caught_if_history_shows_no_fence_*` | A switch no longer waits before it fires. | `a_switch_whose_stop_is_late_*` |
+
+## Tests that were right
+
+| Test | Fault |
+|---|---|
+| `released::what_b46d470_stored_*` and `a_network_in_which_b46d470_*` | The audit failed an honest network from format 2. Those rules kept no serial of an offer, so it enters its book with none, and the audit expected its stamp's. The first fix was in the wrong place: offers from before an upgrade are expected by another function. |
+| `growing::everywhere::every_way_of_taking_back_*` | Reducing a bid while its keeper was away cancelled it. The sender now reduces it alone. |
+| Python's `test_own_offers.py` | A self-trade skipped the market's delay. |
