@@ -58,7 +58,7 @@ impl Exchange {
                 self.cx.clocks.hear(&extract.header.header);
                 self.hear_calls(extract);
                 self.cx.engine.receive(extract, out);
-                self.warm_settlements();
+                self.warm_stream();
             }
             Input::Read(read) => self.hold_read(seat, read, out),
             Input::Match(hint) => self.answer_hint(hint, out),

@@ -262,6 +262,7 @@ impl Names {
         let ending = Vec::from_iter(keys.filter_map(|key| self.open.of(&key)));
         ending.iter().for_each(|named| warm(&*named.text));
         let names = ending.iter().map(|named| &named.name);
+        names.clone().for_each(|name| self.open.warm_name(name));
         if self.is_crowded {
             names.clone().for_each(|name| self.lapsing.warm_end(now, name));
             self.traces.warm(names);

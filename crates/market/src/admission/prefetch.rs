@@ -5,9 +5,11 @@
 use crate::actions::names::Name;
 use crate::exchange::Exchange;
 use crate::tables::{Key, WINDOW, warm};
+use crate::trading::Trading;
 use harbourline_commit::Event;
+use harbourline_types::book::{Ending, Reply, Ruling};
 use harbourline_types::{
-    Action, ActionId, ClientId, GroupId, Input, Party, Request, SignedRequest, Trade,
+    Account, Action, ActionId, ClientId, GroupId, Input, Party, Request, Side, SignedRequest,
 };
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -91,24 +93,78 @@ impl Exchange {
             actions.warm(&key);
         }
         accounts.warm(window.iter().map(|it| &it.request.owner), |it| offers.warm_owner(it));
-        closed.for_each(|order| offers.warm_row(&order.into()));
+        closed.for_each(|order| _ = offers.warm_row(&order.into()));
     }
 
-    /// For the fills that a stream has just settled.
-    pub(crate) fn warm_settlements(&self) {
-        let Exchange { accounts, offers, actions, cx, .. } = self;
-        let trades = cx.engine.events().flat_map(|event| match event {
-            Event::Settle { filled, .. } => &filled.terms.trades[..],
-            _ => &[],
-        });
-        let parties = trades.flat_map(|Trade { claimant, offer, .. }| [claimant, offer]);
-        let own = parties.clone().filter(|it| it.order.group == cx.group);
-        for Party { order, .. } in own.clone() {
-            offers.warm_index(&order.into());
-            actions.warm_end(cx.now, &order.into());
+    /// For what a stream has just brought: the fills that it settles, and a keeper's replies.
+    pub(crate) fn warm_stream(&self) {
+        let Exchange { accounts, offers, actions, cx, trading, .. } = self;
+        let (orders, endings, payees) = Default::default();
+        let mut reach = Reach { group: cx.group, orders, endings, payees };
+        cx.engine.events().for_each(|event| reach.add(event, trading));
+        let Reach { orders, endings, payees, .. } = reach;
+        orders.iter().for_each(|order| offers.warm_index(order));
+        endings.iter().for_each(|key| actions.warm_end(cx.now, key));
+        accounts.warm(payees.into_iter(), |_| ());
+        let slots = Vec::from_iter(orders.iter().filter_map(|order| offers.warm_row(order)));
+        for (slot, offer) in slots.into_iter().filter_map(|slot| Some((slot, offers.get(slot)?))) {
+            accounts.warm_row(offer.owner);
+            warm(accounts.key(offer.owner));
+            offers.warm_owner(offer.owner);
+            offer.activity.as_deref().map(warm);
+            offer.is_arriving().then(|| trading.arrivals.get(slot).map(warm));
         }
-        accounts.warm(parties.map(|it| &it.owner), |_| ());
-        own.clone().for_each(|Party { order, .. }| offers.warm_row(&order.into()));
-        actions.names.warm_ends(cx.now, own.map(|it| Key::from(&it.order)));
+        actions.names.warm_ends(cx.now, endings.into_iter());
+    }
+}
+
+/// What the events of one stream will look up.
+struct Reach<'a> {
+    group: GroupId,
+    orders: Vec<Key>,
+    /// The actions that may end.
+    endings: Vec<Key>,
+    payees: Vec<&'a Account>,
+}
+
+impl<'a> Reach<'a> {
+    fn add(&mut self, event: &'a Event, trading: &Trading) {
+        match event {
+            Event::Settle { filled, .. } => {
+                let trades = filled.terms.trades.iter();
+                for Party { order, owner } in trades.flat_map(|it| [&it.claimant, &it.offer]) {
+                    if order.group == self.group {
+                        self.orders.push(order.into());
+                        self.endings.push(order.into());
+                    } else {
+                        self.payees.push(owner);
+                    }
+                }
+            }
+            Event::Replies { from, replies } => {
+                replies.replies.iter().for_each(|reply| self.add_reply(*from, reply, trading))
+            }
+            _ => {}
+        }
+    }
+
+    fn add_reply(&mut self, keeper: GroupId, reply: &Reply, trading: &Trading) {
+        match reply {
+            Reply::Picked(_, picks) if picks.side == Side::Buy => {
+                self.orders.push((&picks.taker).into())
+            }
+            Reply::Picked(_, picks) => {
+                self.orders.extend(picks.picks.iter().map(|pick| Key::from(&pick.maker)))
+            }
+            Reply::Ruled(order, ruling) => {
+                self.orders.push(order.into());
+                self.endings.extend(matches!(ruling, Ruling::Ended(_)).then(|| Key::from(order)));
+                if let Ruling::Ended(Ending::Entry(number)) = ruling {
+                    let errand = trading.errands.get((keeper, *number));
+                    self.endings.extend(errand.and_then(|errand| errand.purpose.action()));
+                }
+            }
+            _ => {}
+        }
     }
 }

@@ -234,9 +234,9 @@ impl Offers {
         self.by_id.warm(key);
     }
 
-    /// Starts to bring in the offer, and what it takes to remove it.
-    pub fn warm_row(&self, key: &Key) {
-        self.by_id.guess(key).into_iter().for_each(|position| self.warm_slot(position));
+    /// Starts to bring in the offer, and what it takes to remove it. Nearly always that is its slot.
+    pub fn warm_row(&self, key: &Key) -> Option<Slot> {
+        self.by_id.guess(key).inspect(|position| self.warm_slot(*position)).map(Slot)
     }
 
     fn warm_slot(&self, position: u32) {

@@ -2,6 +2,7 @@
 
 use crate::steps::step;
 use harbourline_types::TableSeed;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 
@@ -24,6 +25,10 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
         self.0.get(key)
     }
 
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.0.get_mut(key)
+    }
+
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         self.0.insert(key, value)
     }
@@ -34,6 +39,30 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// It sorts all the entries first.
+    pub fn in_order(&self) -> impl ExactSizeIterator<Item = (&K, &V)>
+    where
+        K: Ord,
+    {
+        self.in_order_if(|_| true)
+    }
+
+    pub fn in_order_if(
+        &self,
+        is_wanted: impl Fn(&V) -> bool,
+    ) -> impl ExactSizeIterator<Item = (&K, &V)>
+    where
+        K: Ord,
+    {
+        let mut all = Vec::from_iter(self.0.iter().filter(|(_, value)| is_wanted(value)));
+        all.sort_unstable_by_key(|(key, _)| *key);
+        all.into_iter()
     }
 
     pub fn sorted(&self) -> BTreeMap<K, V>
@@ -51,5 +80,18 @@ impl<K: Hash + Eq, V> Lookup<K, V> {
     {
         step();
         self.0.entry(key).or_default()
+    }
+}
+
+/// As a sorted map.
+impl<K: Hash + Ord + Serialize, V: Serialize> Serialize for Lookup<K, V> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_map(self.in_order())
+    }
+}
+
+impl<'de, K: Hash + Eq + Deserialize<'de>, V: Deserialize<'de>> Deserialize<'de> for Lookup<K, V> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        HashMap::deserialize(from).map(Lookup)
     }
 }

@@ -5,13 +5,13 @@
 
 use crate::exchange::Exchange;
 use crate::offers::{Offers, Slot};
+use crate::tables::Lookup;
 use crate::trading::effects::SideEffects;
 use crate::trading::rulings::cause_of;
 use harbourline_types::{
     ActionId, Closed, Completed, Lots, Output, Party, Reason, Record, RecordRef, TimeInForce, Trade,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// What an order's answer will say.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,38 +40,41 @@ impl Arrival {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Arrivals(BTreeMap<Slot, Arrival>);
+pub struct Arrivals(Lookup<Slot, Box<Arrival>>);
 
 impl Arrivals {
     pub(super) fn begin(&mut self, slot: Slot, named: Option<ActionId>) {
         let new = Arrival { named, ..Arrival::default() };
-        assert!(self.0.insert(slot, new).is_none(), "an order arrives once");
+        assert!(self.0.insert(slot, new.into()).is_none(), "an order arrives once");
     }
 
     /// Takes one from before an upgrade, which waits only for its fills.
     pub fn resume(&mut self, slot: Slot, fills: Vec<RecordRef>) {
-        self.0.insert(slot, Arrival { is_ruled: true, fills, ..Arrival::default() });
+        self.0.insert(slot, Arrival { is_ruled: true, fills, ..Arrival::default() }.into());
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Slot, &Arrival)> {
-        self.0.iter().map(|(slot, arrival)| (*slot, arrival))
+        self.0.in_order().map(|(slot, arrival)| (*slot, &**arrival))
     }
 
     pub fn get(&self, slot: Slot) -> Option<&Arrival> {
-        self.0.get(&slot)
+        self.0.get(&slot).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, slot: Slot) -> Option<&mut Arrival> {
-        self.0.get_mut(&slot)
+        self.0.get_mut(&slot).map(Box::as_mut)
     }
 
     pub fn takes(&self) -> impl Iterator<Item = Slot> {
-        self.0.iter().filter(|(_, arrival)| arrival.named.is_some()).map(|(slot, _)| *slot)
+        self.0.in_order_if(|arrival| arrival.named.is_some()).map(|(slot, _)| *slot)
     }
 
     pub fn assert_sound(&self, offers: &Offers) {
         let arriving = offers.iter().filter(|(_, offer)| offer.is_arriving()).map(|(slot, _)| slot);
-        assert!(arriving.eq(self.0.keys().copied()), "each order with no answer is an arrival");
+        assert!(
+            arriving.eq(self.iter().map(|(slot, _)| slot)),
+            "each order with no answer is an arrival"
+        );
     }
 }
 
@@ -129,7 +132,7 @@ impl Exchange {
         out: &mut Output,
     ) {
         let Some(Arrival { mut fills, made, effects, is_ruled, .. }) =
-            self.trading.arrivals.0.remove(&slot)
+            self.trading.arrivals.0.remove(&slot).map(|arrival| *arrival)
         else {
             return;
         };

@@ -4,12 +4,13 @@
 
 use crate::accounts::AccountNo;
 use crate::bounds::ENDS;
-use crate::tables::{Key, Mark};
+use crate::tables::{Key, Lookup, Mark};
 use crate::trading::Manner;
 use crate::trading::errands::EntryId;
 use harbourline_types::{Atoms, Height, MarketId, Order, Reason, Replaced};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use smallvec::SmallVec;
+use std::collections::BTreeSet;
 
 /// A replacement that has yet to be placed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,42 +62,41 @@ struct Share {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Edits {
-    waiting: BTreeMap<Key, Edit>,
+    waiting: Lookup<Key, Box<Edit>>,
     /// Those of each order, oldest first. No list is empty.
-    by_old: BTreeMap<Key, Vec<Key>>,
+    by_old: Lookup<Key, SmallVec<[Key; 1]>>,
     /// Each reduction's order, the commit that began it, and its id.
     reductions: BTreeSet<(Key, Height, Key)>,
-    by_owner: BTreeMap<AccountNo, Share>,
+    by_owner: Lookup<AccountNo, Share>,
 }
 
 impl Edits {
     pub fn get(&self, id: &Key) -> Option<&Edit> {
-        self.waiting.get(id)
+        self.waiting.get(id).map(Box::as_ref)
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&Key, &Edit)> {
-        self.waiting.iter()
+        self.waiting.in_order().map(|(id, edit)| (id, &**edit))
     }
 
     /// The replacements of `old`. Only the first can be placed.
     pub fn of(&self, old: &Key) -> &[Key] {
-        self.by_old.get(old).map_or(&[], Vec::as_slice)
+        self.by_old.get(old).map_or(&[], SmallVec::as_slice)
     }
 
     pub fn put(&mut self, id: Key, edit: Edit) {
         self.begin_end(edit.owner, edit.promised);
-        self.by_old.entry(edit.old).or_default().push(id);
-        assert!(self.waiting.insert(id, edit).is_none(), "a replacement is kept once");
+        self.by_old.enter(edit.old).push(id);
+        assert!(self.waiting.insert(id, edit.into()).is_none(), "a replacement is kept once");
     }
 
     pub fn take(&mut self, id: &Key) -> Option<Edit> {
-        let edit = self.waiting.remove(id)?;
+        let edit = *self.waiting.remove(id)?;
         self.finish_end(edit.owner, edit.promised);
-        if let btree_map::Entry::Occupied(mut rivals) = self.by_old.entry(edit.old) {
-            rivals.get_mut().retain(|rival| rival != id);
-            if rivals.get().is_empty() {
-                rivals.remove();
-            }
+        let rivals = self.by_old.get_mut(&edit.old).expect("each is listed under its old order");
+        rivals.retain(|rival| rival != id);
+        if rivals.is_empty() {
+            self.by_old.remove(&edit.old);
         }
         Some(edit)
     }
@@ -131,7 +131,7 @@ impl Edits {
     pub fn pass_on(&mut self, id: &Key, freed: Atoms) {
         if let Some(edit) = self.waiting.get_mut(id) {
             edit.promised += freed;
-            self.by_owner.entry(edit.owner).or_default().promised += freed;
+            self.by_owner.enter(edit.owner).promised += freed;
         }
     }
 
@@ -165,7 +165,7 @@ impl Edits {
     }
 
     fn begin_end(&mut self, owner: AccountNo, promised: Atoms) {
-        let share = self.by_owner.entry(owner).or_default();
+        let share = self.by_owner.enter(owner);
         (share.ends, share.promised) = (share.ends + 1, share.promised + promised);
     }
 

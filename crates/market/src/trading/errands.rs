@@ -5,11 +5,11 @@
 use crate::accounts::AccountNo;
 use crate::exchange::Exchange;
 use crate::offers::Slot;
-use crate::tables::Key;
+use crate::tables::{Key, Lookup};
 use harbourline_types::book::Entry;
 use harbourline_types::{CloseCause, GroupId, Height, Lots, MarketId, Output, Party};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, btree_map};
 
 /// An entry's keeper, and its number among this group's entries for that keeper.
 pub type EntryId = (GroupId, u64);
@@ -33,7 +33,7 @@ pub enum Purpose {
 
 impl Purpose {
     /// The action that is [`crate::actions::Stage::Ending`] meanwhile.
-    fn action(&self) -> Option<Key> {
+    pub fn action(&self) -> Option<Key> {
         match self {
             Purpose::Cancel { id, .. } | Purpose::Reduce { id, .. } => Some(*id),
             Purpose::Replace(_) | Purpose::Close { .. } | Purpose::Stop(_) | Purpose::Aside => None,
@@ -51,19 +51,33 @@ pub struct Errand {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Errands {
-    open: BTreeMap<EntryId, Errand>,
-    by_owner: BTreeSet<(AccountNo, Height, EntryId)>,
+    open: Lookup<EntryId, Errand>,
+    by_owner: Ages,
     /// Those of them that are for offers which are aside.
-    aside: BTreeSet<(AccountNo, Height, EntryId)>,
+    aside: Ages,
 }
 
-fn has_since(
-    all: &BTreeSet<(AccountNo, Height, EntryId)>,
-    owner: AccountNo,
-    height: Height,
-) -> bool {
-    let oldest = all.range((owner, 0, (GroupId(0), 0))..).next();
-    oldest.is_some_and(|&(other, since, _)| other == owner && since <= height)
+/// How many errands each owner has from each commit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Ages(BTreeMap<(AccountNo, Height), u32>);
+
+impl Ages {
+    fn add(&mut self, errand: &Errand) {
+        *self.0.entry((errand.owner, errand.height)).or_default() += 1;
+    }
+
+    fn remove(&mut self, errand: &Errand) {
+        if let btree_map::Entry::Occupied(mut count) = self.0.entry((errand.owner, errand.height)) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    fn has_since(&self, owner: AccountNo, height: Height) -> bool {
+        self.0.range((owner, 0)..=(owner, height)).next().is_some()
+    }
 }
 
 impl Errands {
@@ -76,35 +90,38 @@ impl Errands {
     }
 
     fn put(&mut self, entry: EntryId, errand: Errand) {
-        let key = (errand.owner, errand.height, entry);
-        self.by_owner.insert(key);
-        self.aside.extend(matches!(errand.purpose, Purpose::Aside).then_some(key));
+        self.by_owner.add(&errand);
+        if matches!(errand.purpose, Purpose::Aside) {
+            self.aside.add(&errand);
+        }
         assert!(self.open.insert(entry, errand).is_none(), "an entry's number is its own");
     }
 
     pub(super) fn take(&mut self, entry: EntryId) -> Option<Errand> {
         let errand = self.open.remove(&entry)?;
-        self.by_owner.remove(&(errand.owner, errand.height, entry));
-        self.aside.remove(&(errand.owner, errand.height, entry));
+        self.by_owner.remove(&errand);
+        if matches!(errand.purpose, Purpose::Aside) {
+            self.aside.remove(&errand);
+        }
         Some(errand)
     }
 
     /// Whether an end of `owner` from `height` or before is still to be done, and may free funds (S1).
     pub fn has_any(&self, owner: AccountNo, height: Height) -> bool {
-        has_since(&self.by_owner, owner, height)
+        self.by_owner.has_since(owner, height)
     }
 
     pub fn has_any_aside(&self) -> bool {
-        !self.aside.is_empty()
+        !self.aside.0.is_empty()
     }
 
     /// Whether an answer may list an offer of `owner` as ended that was set aside at `height` or before (S2).
     pub fn has_aside(&self, owner: AccountNo, height: Height) -> bool {
-        has_since(&self.aside, owner, height)
+        self.aside.has_since(owner, height)
     }
 
     pub fn actions(&self) -> impl Iterator<Item = Key> {
-        self.open.values().filter_map(|errand| errand.purpose.action())
+        self.open.in_order().filter_map(|(_, errand)| errand.purpose.action())
     }
 }
 
