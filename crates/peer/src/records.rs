@@ -60,8 +60,8 @@ impl Peer {
         }
         let source = Source::whole(commit);
         self.member.cache.insert(time, source.clone(), Keep::Briefly);
-        self.shared.feeds.tombstones.keep(now, None, &source, (0..).zip(&records));
-        for record in &records {
+        self.shared.feeds.tombstones.keep(now, None, &source, records.indexed());
+        for record in records.iter() {
             self.batching.count_fill(self.cx.id.group(), record);
             if let Record::Escrowed(receipt) = record {
                 self.cx.sampler.escrowed(now, height, &receipt.id);
@@ -72,8 +72,8 @@ impl Peer {
         }
         self.gateway.certified(&mut self.cx, &self.shared.routing, &source, &records);
         let cache = std::mem::take(&mut self.member.cache);
-        let shares = Shares::among(&records);
-        for (index, record) in (0..).zip(&records) {
+        let shares = Shares::among(records.iter());
+        for (index, record) in records.indexed() {
             if !self.is_withheld(time, record) {
                 self.deliver(
                     &cache,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use harbourline_types::io::{DiskOp, Job};
 use harbourline_types::{
-    CertifiedCommit, Committee, Genesis, Input, Member, PeerId, Record, Seat, SecretKey,
+    CertifiedCommit, Committee, Genesis, Input, Member, PeerId, Records, Seat, SecretKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -123,7 +123,7 @@ pub enum OpenError {
 #[derive(Clone, Debug)]
 pub struct Certified {
     pub commit: Arc<CertifiedCommit>,
-    pub records: Vec<Record>,
+    pub records: Records,
     /// The commit's inputs, each with the member that ordered it.
     pub inputs: Vec<(Seat, Input)>,
 }

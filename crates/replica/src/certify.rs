@@ -45,7 +45,7 @@ struct Open {
 
 impl Open {
     fn items(&self) -> usize {
-        self.commit.applied.records.len() + self.commit.applied.commit.inputs.len()
+        self.commit.applied.encoded.len() + self.commit.applied.commit.inputs.len()
     }
 
     fn quorum(&self) -> Option<Signatures> {

@@ -2,7 +2,7 @@
 
 use crate::{
     Account, Digest, Envelope, Filled, GroupId, Height, Input, Millis, Passing, Record, RecordRef,
-    Seat, Shares, Tag, codec::DecodeError,
+    Records, Seat, Shares, Tag, codec::DecodeError,
 };
 use bytes::Bytes;
 
@@ -12,11 +12,8 @@ pub struct Output {
     group: GroupId,
     height: Height,
     time: Millis,
-    /// Without their salts.
-    records: Vec<Record>,
+    records: Records,
     passing: Passing,
-    /// Set where accounts are private.
-    secret: Option<Tag>,
 }
 
 impl Output {
@@ -24,7 +21,7 @@ impl Output {
     /// leaves the height to the next.
     pub fn new(group: GroupId, height: Height, time: Millis) -> Output {
         let (records, passing) = Default::default();
-        Output { group, height, time, records, passing, secret: None }
+        Output { group, height, time, records, passing }
     }
 
     pub fn height(&self) -> Height {
@@ -38,20 +35,20 @@ impl Output {
 
     /// Makes room for so many more records, to spare a large commit the copying as it grows.
     pub fn reserve(&mut self, records: usize) {
-        self.records.reserve(records);
+        self.records.unsalted.reserve(records);
     }
 
     /// Adds a record, and says where it will stand.
     pub fn push(&mut self, record: Record) -> RecordRef {
         let index = self.next_index();
-        self.records.push(record);
+        self.records.unsalted.push(record);
         RecordRef { group: self.group, height: self.height, index }
     }
 
     /// The record at `at`, if this commit has written it.
     pub fn record_mut(&mut self, at: RecordRef) -> Option<&mut Record> {
-        let position = at.index / self.start_of(1);
-        self.records.get_mut(position as usize).filter(|_| at.height == self.height)
+        let position = at.index / self.records.start_of(1);
+        self.records.unsalted.get_mut(position as usize).filter(|_| at.height == self.height)
     }
 
     /// The index that the next record will have.
@@ -61,55 +58,51 @@ impl Output {
 
     /// The index of the record at this `position` among [`Output::records`].
     pub fn index_of(&self, position: usize) -> u32 {
-        self.start_of(position + 1) - 1
-    }
-
-    /// The same, or that of its salt if it has one.
-    fn start_of(&self, position: usize) -> u32 {
-        position as u32 * if self.secret.is_some() { 2 } else { 1 }
+        self.records.index_of(position)
     }
 
     /// Has shares follow the records that name strangers to each other (A8), and a salt of `secret`
     /// go before every record (A9). It must come before the first.
     pub fn keep_private(&mut self, secret: Tag) {
         assert!(self.records.is_empty(), "no record has been given its index");
-        self.secret = Some(secret);
+        self.records.secret = Some(secret);
     }
 
     /// A secret for the next record, where accounts are private. It tells nothing of any other (A10).
     pub fn salt(&self) -> Option<Tag> {
-        let hash = Digest::of_value(&("terms", self.secret?, self.next_index()));
+        let hash = Digest::of_value(&("terms", self.records.secret?, self.next_index()));
         hash.0.first_chunk().copied().map(Tag)
     }
 
     /// Adds a message with any shares of it, and says where it will stand.
     pub fn push_sent(&mut self, envelope: Envelope) -> RecordRef {
-        let shares = self.secret.map(|_| envelope.shares(self.next_index()));
+        let shares = self.records.secret.map(|_| envelope.shares(self.next_index()));
         self.push_shared(Record::Sent(envelope), shares)
     }
 
     /// Adds the record of a fill with any shares of it.
     pub fn push_filled(&mut self, filled: Filled, sole_party: Option<Account>) {
-        let shares = self.secret.map(|_| filled.shares(self.next_index(), sole_party));
+        let shares = self.records.secret.map(|_| filled.shares(self.next_index(), sole_party));
         self.push_shared(Record::Filled(filled), shares);
     }
 
     fn push_shared(&mut self, whole: Record, shares: Option<Vec<Record>>) -> RecordRef {
         let at = self.push(whole);
-        self.records.extend(shares.into_iter().flatten());
+        self.records.unsalted.extend(shares.into_iter().flatten());
         at
     }
 
     /// Adds the answer to a read or to a repeat, which history need not keep (K9).
     pub fn push_passing(&mut self, record: Record) {
-        let start = self.start_of(self.records.len());
+        let start = self.records.start_of(self.records.len());
         let end = self.push(record).index + 1;
         self.passing.reads.add(start, end - start);
     }
 
     /// Lets history drop the records from the position `first` on, at the group time `until`.
     pub fn pass_from(&mut self, first: usize, until: Millis) {
-        let [start, end] = [first, self.records.len()].map(|position| self.start_of(position));
+        let [start, end] =
+            [first, self.records.len()].map(|position| self.records.start_of(position));
         self.passing.requests.add(start, end - start);
         self.passing.until = self.passing.until.max(until);
     }
@@ -134,16 +127,16 @@ impl Output {
 
     /// The shares among them.
     pub fn shares(&self) -> Shares {
-        self.secret.map(|_| Shares::among(&self.records)).unwrap_or_default()
+        self.records.secret.map(|_| Shares::among(self.records())).unwrap_or_default()
     }
 
     /// All of the commit's records, by index.
     pub fn into_records(self) -> Vec<Record> {
-        let Some(secret) = self.secret else { return self.records };
-        let salted = |(position, record): (usize, Record)| {
-            [Record::Salt { secret, index: 2 * position as u32 }, record]
-        };
-        self.records.into_iter().enumerate().flat_map(salted).collect()
+        self.records.into_all()
+    }
+
+    pub fn finish(self) -> Records {
+        self.records
     }
 }
 

@@ -1,6 +1,6 @@
 //! What history can be searched for (K8).
 
-use crate::{ActionId, FillId, GroupId, Party, Record, Step, Trade};
+use crate::{ActionId, FillId, GroupId, Party, Record, Records, Step, Trade};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,13 +24,13 @@ impl Mention {
 }
 
 /// The fingerprints of all that a commit of `group` is found by, maybe repeated.
-pub fn fingerprints(group: GroupId, records: &[Record]) -> Vec<u64> {
+pub fn fingerprints(group: GroupId, records: &Records) -> Vec<u64> {
     let passing = records.iter().rev().find_map(|record| match record {
         Record::Passing(passing) => Some(passing),
         _ => None,
     });
     let mut found = Vec::with_capacity(records.len());
-    for (index, record) in (0..).zip(records) {
+    for (index, record) in records.indexed() {
         if !passing.is_some_and(|passing| passing.contains(index)) {
             record.for_each_mention(group, |mention| found.push(mention.fingerprint()));
         }
@@ -109,5 +109,5 @@ fn records_in_hand_are_found_by_the_same_as_their_stored_commit() {
     let mut stored = Vec::new();
     for_each_mention_in(&codec::encode(&commit), |mention| stored.push(mention.fingerprint()));
     assert_eq!(stored, [0, 3].map(|number| Mention::Order(id(number)).fingerprint()));
-    assert_eq!(fingerprints(group, &records), stored);
+    assert_eq!(fingerprints(group, &Records::new(records, None)), stored);
 }

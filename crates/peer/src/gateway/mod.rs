@@ -16,7 +16,7 @@ use crate::routing::pairing::ROUTES;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_types::{
-    ActionId, Envelope, Extract, GroupId, Height, Input, PeerId, Record, Seat, Word, codec,
+    ActionId, Envelope, Extract, GroupId, Height, Input, PeerId, Record, Records, Seat, Word, codec,
 };
 use reach::Reach;
 use std::collections::BTreeMap;
@@ -37,8 +37,8 @@ fn acknowledged(extract: &Extract, group: GroupId) -> u64 {
 }
 
 /// What a commit of the group `ours` says to others, each with its index.
-fn sent(ours: GroupId, records: &[Record]) -> impl Iterator<Item = (u32, &Envelope)> {
-    (0..).zip(records).filter_map(move |(index, record)| match record {
+fn sent(ours: GroupId, records: &Records) -> impl Iterator<Item = (u32, &Envelope)> {
+    records.indexed().filter_map(move |(index, record)| match record {
         Record::Sent(envelope) if envelope.to != ours => Some((index, envelope)),
         _ => None,
     })
@@ -150,7 +150,7 @@ impl Gateway {
         cx: &mut Context,
         routing: &Routing,
         source: &Arc<Source>,
-        records: &[Record],
+        records: &Records,
     ) {
         let (now, envelopes) = (cx.now.monotonic, sent(cx.group(), records));
         self.streams.certified(now, source, envelopes, &routing.health, &mut cx.outbox.links);

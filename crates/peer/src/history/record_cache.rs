@@ -6,7 +6,7 @@
 use crate::Map;
 use crate::outbox::bundle::{Bundle, Source};
 use harbourline_types::{
-    CertifiedCommit, Extract, GroupId, Height, Millis, Record, RecordRef, codec,
+    CertifiedCommit, Envelope, Extract, GroupId, Height, Millis, Record, RecordRef, codec,
 };
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -134,6 +134,7 @@ impl RecordCache {
             let Some((source, bytes)) = found else { continue };
             bundle.add(source, place.index);
             if depth > 1
+                && Envelope::numbers_in(bytes).is_none()
                 && let Ok(record) = codec::decode::<Record>(bytes)
             {
                 self.follow(record.references(), depth - 1, budget, bundle);
@@ -149,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_stream_stays_for_the_panel_only_after_an_appeal() {
-        use harbourline_types::{Appeal, Case, Envelope, FillId, Message, PanelStep};
+        use harbourline_types::{Appeal, Case, FillId, Message, PanelStep};
         let (genesis, _) = fixture::small_network(2, 1, 1);
         let case = Case { fill: FillId::FIRST, parties: Vec::new() };
         let message = Message::Panel(Appeal { case, step: PanelStep::Forget }.into());

@@ -25,7 +25,7 @@ pub fn give(
     applied: &Applied,
 ) {
     let mut all = BTreeMap::<_, Sent>::new();
-    for (index, record) in (0..).zip(&applied.records) {
+    for (index, record) in applied.records.indexed() {
         if let Record::Sent(envelope) = record
             && envelope.to != header.group
         {

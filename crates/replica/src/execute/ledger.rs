@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use harbourline_types::merkle::Tree;
 use harbourline_types::{
-    Digest, GroupId, Header, Height, Machine, Micros, Millis, NetworkId, Output, Record,
+    Digest, GroupId, Header, Height, Machine, Micros, Millis, NetworkId, Output, Records,
 };
 
 use crate::block::EpochRound;
@@ -70,7 +70,7 @@ pub struct Execution<M> {
 /// What the machine made of a commit.
 pub struct Applied {
     pub commit: Commit,
-    pub records: Vec<Record>,
+    pub records: Records,
     pub encoded: Vec<Bytes>,
     pub tree: Tree,
     /// `None` if it has no records.
@@ -89,7 +89,7 @@ fn apply<M: Machine>(ledger: &Mutex<Ledger<M>>, commit: Commit) -> Applied {
     let records = lock(ledger).apply(&commit);
     let (records, encoded, tree) = super::encoding::encode(records);
     let header =
-        (!records.is_empty()).then(|| lock(ledger).head(&commit, records.len(), &tree).into());
+        (!records.is_empty()).then(|| lock(ledger).head(&commit, encoded.len(), &tree).into());
     Applied { commit, records, tree, encoded, header }
 }
 
@@ -179,7 +179,7 @@ impl<M: Machine> Ledger<M> {
         has_inputs(commit) || self.next_timer.is_some_and(is_due)
     }
 
-    fn apply(&mut self, commit: &Commit) -> Vec<Record> {
+    fn apply(&mut self, commit: &Commit) -> Records {
         let mut output = Output::new(self.tip.group, self.tip.height + 1, commit.time);
         if self.needs(commit) {
             self.machine
@@ -187,7 +187,7 @@ impl<M: Machine> Ledger<M> {
             self.next_timer = self.machine.next_timer();
             self.awaits_commit = self.machine.awaits_commit();
         }
-        output.into_records()
+        output.finish()
     }
 
     /// Gives `commit`, which was applied last, its header.

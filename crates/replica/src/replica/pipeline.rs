@@ -76,7 +76,7 @@ impl<M: Machine> Replica<M> {
     fn take_result(&mut self, applied: Applied, took: Option<Micros>) {
         let Replica { cx, order, executor, .. } = self;
         let handover = handover_in(&applied.records).cloned();
-        order.executed(applied.records.len(), took);
+        order.executed(applied.encoded.len(), took);
         if let Some(&header) = applied.header.as_deref() {
             let next = order.position();
             let follows = (header.epoch, header.previous) == (next.epoch(), next.previous);
