@@ -194,11 +194,6 @@ impl<M: Machine> Unsealer<M> {
         !is_last && !executor.must_drain()
     }
 
-    /// J7: what a block says if it leaves this member's inputs for a later one.
-    pub fn promise_more(&self) -> Option<Input> {
-        self.sealing.map(|_| Input::Unsealing(Unsealing::More))
-    }
-
     /// Takes the next commit, with its seals.
     pub fn push(&mut self, order: &Order, commit: Commit, sealed: Option<Sealed>) {
         self.giver.given.retain(|round, _| *round >= commit.round.1);
@@ -314,7 +309,7 @@ pub fn parts_in(input: &Input) -> Option<&Arc<Parts>> {
     if let Input::Unsealing(Unsealing::Parts(parts)) = input { Some(parts) } else { None }
 }
 
-/// Parts, and a promise of more, are of use as soon as they are in the DAG.
+/// Parts are of use as soon as they are in the DAG.
 pub fn needs_commit(input: &Input) -> bool {
-    parts_in(input).is_none() && !input.is_promise_of_more()
+    parts_in(input).is_none()
 }

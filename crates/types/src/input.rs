@@ -49,10 +49,6 @@ impl Input {
     pub fn seal_slots(&self) -> usize {
         if let Input::Sealed { seal, .. } = self { seal.seal.slots().into() } else { 0 }
     }
-
-    pub fn is_promise_of_more(&self) -> bool {
-        matches!(self, Input::Unsealing(crate::Unsealing::More))
-    }
 }
 
 /// Anyone's hint that two resting offers cross (M1). It goes to the market's lower-numbered group,

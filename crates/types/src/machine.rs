@@ -160,11 +160,6 @@ pub trait Machine: Sized + Send + 'static {
     /// The group time at which an empty commit would next do something.
     fn next_timer(&self) -> Option<Millis>;
 
-    /// Whether something waits for no time, but only for one more commit (J7).
-    fn awaits_commit(&self) -> bool {
-        false
-    }
-
     /// Freezes the state in about a millisecond, whatever its size (K3). The chunks are encoded as
     /// the iterator is run, on another thread. Each is about 1 MiB at most.
     fn snapshot(&self) -> Box<dyn Iterator<Item = Bytes> + Send>;

@@ -225,7 +225,7 @@ pub enum Unsealing {
     NextRound,
     /// Ends a commit with the keys of its seals, by name. No block may hold it either.
     Keys(std::collections::BTreeMap<Digest, Digest>),
-    /// The member has inputs that wait for the next wave, and a claim may be among them (J7).
+    /// Means nothing since format 7. It stays so that no block of format 6 looks void (K7).
     More,
 }
 

@@ -14,8 +14,7 @@ pub struct Word {
     pub lineage: Vec<Handover>,
     pub by: Seat,
     pub signature: Signature,
-    /// The sequence number of the commit's last claim on the receiving group, or 0. Nothing proves
-    /// it, and it only makes ends wait (J7).
+    /// Unused since format 7, and 0.
     pub claim: u64,
     /// One word is enough to bring the records.
     pub body: Option<WordBody>,

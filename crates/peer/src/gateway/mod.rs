@@ -12,7 +12,6 @@ use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
 use crate::priority::on_a_fills_path;
 use crate::routing::Routing;
-use crate::routing::pairing::ROUTES;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_types::{
@@ -131,17 +130,8 @@ impl Gateway {
         let seat = routing.seat_for_words(now, to);
         let brings_records =
             self.streams.carries(now, to, &routing.health) && word.bytes() <= MAX_WORD_BYTES;
-        let body = word.body.take().filter(|_| brings_records);
-        let mut send = |seat: usize, word| {
-            let message = PeerMessage::Input(Input::Word(word));
-            cx.send(PeerId::new(to, Seat::wrapping(seat)), Priority::Now, &message);
-        };
-        // J6: no member is the only one to know of a claim, however late this one's mates sign.
-        if body.is_some() && word.claim > 0 {
-            send((seat.index() + 1) % ROUTES, word.clone());
-        }
-        word.body = body;
-        send(seat.index(), word);
+        word.body.take_if(|_| !brings_records);
+        cx.send(PeerId::new(to, seat), Priority::Now, &PeerMessage::Input(Input::Word(word)));
     }
 
     /// Sends what a commit of this group says to others.

@@ -13,7 +13,6 @@ use crate::execute::Applied;
 struct Sent {
     indices: Vec<u32>,
     is_awaited: bool,
-    claim: u64,
 }
 
 /// Gives a word to each group whose stream a commit adds to. A claim waits for every earlier
@@ -32,17 +31,14 @@ pub fn give(
             let sent = all.entry(envelope.to).or_default();
             sent.indices.push(index);
             sent.is_awaited |= envelope.sequence > 0 && envelope.message.panel_step().is_none();
-            if envelope.message.taker().is_some() {
-                sent.claim = sent.claim.max(envelope.sequence);
-            }
         }
     }
-    for (to, Sent { indices, claim, .. }) in all.into_iter().filter(|(_, sent)| sent.is_awaited) {
+    for (to, Sent { indices, .. }) in all.into_iter().filter(|(_, sent)| sent.is_awaited) {
         let record = |&index: &u32| (index, applied.encoded[index as usize].clone());
         let records = indices.iter().map(record).collect();
         let body = Some(WordBody { records, proof: applied.tree.prove(&indices) });
         let lineage = committee.lineage().to_vec();
-        let mut word = Word { header, lineage, by: cx.me, signature, claim, body };
+        let mut word = Word { header, lineage, by: cx.me, signature, claim: 0, body };
         cx.liar.iter().for_each(|liar| liar.falsify(&mut word));
         cx.events.push_back(Event::Word(to, word.into()));
     }

@@ -42,9 +42,8 @@ impl Tip {
 pub struct Ledger<M> {
     machine: M,
     tip: Tip,
-    /// Every turn asks these two, and only a commit changes them.
+    /// Every turn asks this, and only a commit changes it.
     next_timer: Option<Millis>,
-    awaits_commit: bool,
 }
 
 impl<M> std::ops::Deref for Ledger<M> {
@@ -78,7 +77,7 @@ pub struct Applied {
 }
 
 pub fn has_inputs(commit: &Commit) -> bool {
-    commit.inputs.iter().any(|(_, input)| !input.is_promise_of_more())
+    !commit.inputs.is_empty()
 }
 
 fn lock<M>(ledger: &Mutex<Ledger<M>>) -> MutexGuard<'_, Ledger<M>> {
@@ -161,16 +160,11 @@ impl<M: Machine> Execution<M> {
 impl<M: Machine> Ledger<M> {
     /// `machine` is the state at `tip`.
     pub fn new(machine: M, tip: Tip) -> Self {
-        let (next_timer, awaits_commit) = (machine.next_timer(), machine.awaits_commit());
-        Ledger { machine, tip, next_timer, awaits_commit }
+        Ledger { next_timer: machine.next_timer(), machine, tip }
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
         self.next_timer
-    }
-
-    pub fn awaits_commit(&self) -> bool {
-        self.awaits_commit
     }
 
     /// Whether the machine has anything to do for `commit`.
@@ -185,7 +179,6 @@ impl<M: Machine> Ledger<M> {
             self.machine
                 .apply(commit.inputs.iter().map(|(seat, input)| (*seat, input)), &mut output);
             self.next_timer = self.machine.next_timer();
-            self.awaits_commit = self.machine.awaits_commit();
         }
         output.finish()
     }

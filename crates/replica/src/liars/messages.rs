@@ -85,8 +85,7 @@ impl Distortion for Liar {
         (word.header.records, word.header.root) =
             (records.len() as u32, Tree::new(&records).root());
         (body.records, body.proof) = ((0..).zip(records).collect(), Vec::new());
-        (word.signature, word.claim) =
-            (self.key.sign(&word.header.message(&self.network)), u64::MAX);
+        word.signature = self.key.sign(&word.header.message(&self.network));
     }
 
     /// A censor leaves out the next member's blocks whenever it has a quorum without them.

@@ -112,10 +112,6 @@ impl Order {
             let inputs = std::mem::take(&mut block.inputs);
             gathered.add(block, inputs);
         }
-        // J7: a holder whose slot is skipped may have a claim to order, and could not say so.
-        let skipped = holders.iter().filter(|seat| slots.iter().all(|id| id.author != *seat));
-        let more = |seat| (Seat::wrapping(seat), Input::Unsealing(Unsealing::More));
-        gathered.inputs.extend(skipped.map(more));
         self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
         self.trim_dag(cx);
         let joined = self.epoch.words.join(&mut gathered.inputs, self.position.is_checkpoint_due());

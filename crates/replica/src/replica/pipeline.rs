@@ -7,7 +7,7 @@ use super::Replica;
 use crate::block::Entry;
 use crate::execute::{Applied, Outcome, has_inputs};
 use crate::log::Logged;
-use crate::order::{Batch, Decided, Downstream, Role};
+use crate::order::{Decided, Downstream, Role};
 use crate::{Certified, Disagreement, Event};
 
 impl<M: Machine> Replica<M> {
@@ -198,11 +198,6 @@ impl<M: Machine> Replica<M> {
                 return None;
             }
         };
-        // J7: an end that waits only for one more commit rides the next wave, which is not lazy.
-        if executor.idle_ledger().is_some_and(|it| it.awaits_commit()) {
-            demand.due = demand.due.min(Some(now));
-            demand.timer = demand.timer.min(Some(now));
-        }
         if let Some(at) = insider.as_ref().and_then(|it| it.time_block(cx, order, &mut demand)) {
             return Some(at);
         }
@@ -210,11 +205,7 @@ impl<M: Machine> Replica<M> {
             Ok(draft) => draft,
             Err(later) => return later,
         };
-        let role = draft.vertex.id.role();
-        if draft.batch.is_none() && demand.has_inputs && role.stands() {
-            draft.batch = Batch::top_up(None, now, || unsealer.promise_more());
-        }
-        if role != Role::Pass {
+        if draft.vertex.id.role() != Role::Pass {
             unsealer.give_parts(cx, order, executor, &mut draft);
             insider.iter_mut().for_each(|insider| insider.tamper(&mut draft, now));
         }

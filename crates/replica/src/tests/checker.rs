@@ -22,8 +22,6 @@ pub struct Checker {
     blocks: BTreeMap<(EpochRound, Seat), Vec<BlockRef>>,
     /// Members that sent two blocks for one round.
     pub equivocators: Vec<Seat>,
-    /// The seats that a commit has shown to the machine as having more to order.
-    pub behind: Vec<(Height, Seat)>,
     /// Every signature on a header that a member has sent.
     pub endorsements: Vec<(Seat, Height, Signature)>,
     /// Encoded messages by kind, while `keep_samples` is set.
@@ -70,8 +68,6 @@ impl Checker {
             assert_eq!(header.previous, previous.digest(verifier.genesis().id()));
             assert!(header.time >= previous.time, "group time fell");
         }
-        let behind = certified.inputs.iter().filter(|(_, input)| input.is_promise_of_more());
-        self.behind.extend(behind.map(|(seat, _)| (header.height, *seat)));
         for number in certified.records.iter().filter_map(toy::answered) {
             assert!(
                 self.ordered.insert(number, (header.height, header.time)).is_none(),

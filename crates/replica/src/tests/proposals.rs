@@ -123,17 +123,6 @@ fn g2_a_member_that_casts_no_vote_is_replaced_with_no_wait() {
     assert!(world.checker.ordered.contains_key(&number));
 }
 
-/// A liar's twin can make one member only vote, with a claim in its queue, while another stands.
-#[test]
-fn j7_a_holder_with_no_block_in_a_commit_counts_as_having_more_to_order() {
-    let mut world = healthy();
-    world.crash(2);
-    let number = world.submit(0, Urgency::Urgent);
-    world.settle(&[0, 1, 3], false);
-    let (height, _) = world.checker.ordered[&number];
-    assert!(world.checker.behind.contains(&(height, Seat(2))));
-}
-
 #[test]
 fn a_block_that_is_due_calls_for_the_inputs_that_are_held_and_then_carries_them() {
     let mut world = sealing(1, Conditions::default());

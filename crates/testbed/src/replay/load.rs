@@ -8,7 +8,7 @@ use foldhash::HashSet;
 use harbourline_audit::Witness;
 use harbourline_client::{self as client, Driver, Event, Evidence, Fill, SubmitError};
 use harbourline_peer::sampling::sample_key;
-use harbourline_trace::Timed;
+use harbourline_trace::{Op, Timed};
 use harbourline_types::{Action, ActionId, Genesis, Micros, PeerId, Reason};
 use serde::{Deserialize, Serialize};
 
@@ -286,7 +286,9 @@ impl Sender<'_> {
                 self.mean_wait_us = (self.mean_wait_us * 63 + wait_us) / 64;
                 let outcome = &mut self.outcomes[tag as usize];
                 (outcome.answered_us, outcome.refusal) = (Some(now_us), refusal);
-                let sample = sample_key(&id).filter(|_| outcome.fills > 0);
+                // An edit that takes has more commits, and would be all of the slowest.
+                let is_edit = matches!(&self.actions[tag as usize].op, Op::Offer(it) if it.replaces.is_some());
+                let sample = sample_key(&id).filter(|_| outcome.fills > 0 && !is_edit);
                 self.results
                     .samples
                     .takers

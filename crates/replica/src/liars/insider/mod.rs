@@ -173,7 +173,7 @@ fn spoil(lie: Lie, mut input: Input) -> Option<Input> {
         (Lie::FalseParts, Input::Unsealing(Unsealing::Parts(parts))) => {
             prying::falsify(Arc::make_mut(parts));
         }
-        (Lie::LastLook, Input::Word(word)) => (word.body, word.claim) = (None, 0),
+        (Lie::LastLook, Input::Word(word)) => word.body = None,
         (Lie::BadDeals, Input::Unsealing(Unsealing::Deal(deal))) => {
             deal.secrets[usize::from(deal.key.0[0] % 4)].0[0] ^= 1;
         }
