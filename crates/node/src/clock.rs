@@ -20,8 +20,12 @@ impl Clock {
 
     pub fn now(&self) -> Now {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let monotonic = self.origin.elapsed().as_micros() as Micros;
+        let monotonic = self.reading(Instant::now());
         Now { monotonic, wall: wall.saturating_add_signed(self.offset_ms) }
+    }
+
+    pub fn reading(&self, at: Instant) -> Micros {
+        at.saturating_duration_since(self.origin).as_micros() as Micros
     }
 
     /// When the monotonic clock will read `reading`.

@@ -203,9 +203,12 @@ impl Driver {
             self.statuses.waiting.extend(self.peer.take_status_askers().map(Asker::Session));
             let impatient = self.statuses.poll(started);
             self.tell_status(impatient, false);
-            let (now, reading) = (self.clock.now(), started.elapsed());
-            self.peer.poll(now, &mut effects);
-            effects.drain(..).try_for_each(|effect| self.apply(effect))?;
+            let reading = started.elapsed();
+            self.poll_core(&mut effects)?;
+            // Between sites the next round waits for this block, and no other frame for as much.
+            if self.peer.is_spread() && self.sync_here()? {
+                self.poll_core(&mut effects)?;
+            }
             // The core has now said whom to link with.
             if self.net.is_held && !self.peer.awaits_members() {
                 self.net.release();
@@ -225,24 +228,30 @@ impl Driver {
             counters.busy_us += took;
             counters.reading_us += reading.as_micros() as u64;
             counters.writing_us += took - worked.as_micros() as u64;
-            self.turns.took(took, now.monotonic);
+            self.turns.took(took, self.clock.reading(ended));
             counters.longest_turn_us = counters.longest_turn_us.max(took);
             if self.load.measure(ended, counters.busy_us) {
                 self.syncs.note_load(self.load.percent);
                 self.store.set_busy(self.load.is_busy());
             }
             self.kept_time.note(|| self.peer.confirmed_time(self.clock.now()), ended);
-            let synced = self.syncs.end_turn(&mut self.store);
-            if let Some(reply) = synced.context("the disk failed")? {
-                counters.inline_syncs += 1;
-                self.tell(Event::Disk(reply));
-                self.wait(&mut ready, false)?;
-            } else {
-                self.wait(&mut ready, true)?;
-            }
+            let has_synced = self.sync_here()?;
+            self.wait(&mut ready, !has_synced)?;
         }
         self.net.flush(Duration::MAX);
         Ok(())
+    }
+
+    fn poll_core(&mut self, effects: &mut Vec<Effect>) -> Result<()> {
+        self.peer.poll(self.clock.now(), effects);
+        effects.drain(..).try_for_each(|effect| self.apply(effect))
+    }
+
+    /// Starts any sync that this turn has asked for, and says whether it has run on this thread.
+    fn sync_here(&mut self) -> Result<bool> {
+        let reply = self.syncs.end_turn(&mut self.store).context("the disk failed")?;
+        self.net.counters.inline_syncs += u64::from(reply.is_some());
+        Ok(reply.map(|reply| self.tell(Event::Disk(reply))).is_some())
     }
 
     fn wait(&mut self, ready: &mut Events, may_sleep: bool) -> io::Result<()> {
@@ -257,7 +266,7 @@ impl Driver {
             result => result?,
         }
         if sleep && ready.iter().any(|event| event.token() == ALARM) {
-            self.lateness.took(deadline.elapsed().as_micros() as u64, self.clock.now().monotonic);
+            self.lateness.record(self.clock.reading(deadline), self.clock.reading(Instant::now()));
         }
         Ok(())
     }
@@ -314,7 +323,9 @@ impl Driver {
                 drop(self.committees.send(committee.clone()));
                 self.net.reseat(committee);
             }
-            Effect::Disk(DiskOp::Sync(token)) => self.syncs.ask(token, &mut self.store),
+            Effect::Disk(DiskOp::Sync(token)) => {
+                self.syncs.ask(token, self.peer.is_spread(), &mut self.store)
+            }
             Effect::Disk(op) => self.store.submit(op),
             Effect::Job(job) => ensure!(self.jobs.send(job).is_ok(), "a background job failed"),
             Effect::Execute(job) => ensure!(self.executor.send(job).is_ok(), "the ledger failed"),

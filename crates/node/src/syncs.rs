@@ -1,6 +1,6 @@
 //! Chooses the thread for each sync of the log, and times them.
 //!
-//! A quiet peer with a quick disk waits for its own syncs. Any other leaves them to the log's thread.
+//! A peer with a quick disk that is quiet, or in a spread group, waits for its own syncs. Any other leaves them to the log's thread.
 
 use crate::admin::Counters;
 use harbourline_peer::DiskTuning;
@@ -28,8 +28,9 @@ impl Syncs {
         self.quiet = percent < self.tuning.inline_busy_percent;
     }
 
-    pub fn ask(&mut self, token: u64, store: &mut Store) {
-        if self.quiet && self.asked.is_empty() {
+    /// A core that `is_waiting` does nothing else until the sync has ended.
+    pub fn ask(&mut self, token: u64, is_waiting: bool, store: &mut Store) {
+        if (self.quiet || is_waiting) && self.asked.is_empty() {
             self.held = Some(token);
         } else {
             let tokens = self.held.take().into_iter().chain([token]);

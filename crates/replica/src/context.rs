@@ -31,8 +31,8 @@ pub struct Context {
     pub liar: Option<Box<dyn Distortion>>,
     pub unchecked: Unchecked,
     wake: Option<Micros>,
-    /// Bytes of blocks checked or executed in this tick.
-    turn_bytes: usize,
+    /// Bytes of blocks that this tick may still check or execute, unless it is over.
+    turn_bytes: Option<usize>,
     budgets: [WorkBudget; SEATS],
     halted: bool,
 }
@@ -60,7 +60,7 @@ impl Context {
             liar: None,
             unchecked: Unchecked::None,
             wake: Some(now.monotonic),
-            turn_bytes: 0,
+            turn_bytes: Some(settings.block_bytes),
             halted: false,
             me,
             key,
@@ -88,21 +88,25 @@ impl Context {
     }
 
     pub fn begin_turn(&mut self, now: Now) {
-        (self.now, self.wake, self.turn_bytes) = (now, None, 0);
+        (self.now, self.wake, self.turn_bytes) = (now, None, Some(self.settings.block_bytes));
+    }
+
+    pub fn lengthen_turn(&mut self, times: usize) {
+        self.turn_bytes = self.turn_bytes.map(|left| left.saturating_mul(times));
     }
 
     pub fn spend_turn(&mut self, bytes: usize) {
-        self.turn_bytes += bytes;
+        self.turn_bytes = self.turn_bytes.and_then(|left| left.checked_sub(bytes));
     }
 
     /// A long backlog is worked through over several ticks, about a full block in each, so that the
     /// peer stays responsive.
     pub fn turn_is_over(&self) -> bool {
-        self.turn_bytes > self.settings.block_bytes
+        self.turn_bytes.is_none()
     }
 
     pub fn end_turn(&mut self) {
-        self.turn_bytes = self.settings.block_bytes + 1;
+        self.turn_bytes = None;
     }
 
     pub fn next_wake(&self) -> Option<Micros> {

@@ -33,7 +33,6 @@ mod words;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use harbourline_types::io::Now;
 use harbourline_types::{Committee, Digest, Height, Input, Micros, Millis, PeerId, SEATS, Seat};
 
 use self::attendance::Attendance;
@@ -63,6 +62,9 @@ pub use signing::Disk;
 
 /// A member is lagging when two others are more than this many rounds ahead of its DAG.
 const LAG_ROUNDS: Round = 4;
+/// What a busy round counts for in a tick, in blocks of the usual size. Between sites a tick does not stop
+/// short of that, since all the peer's other work would come before its vote.
+const ROUND_OF_BLOCKS: usize = 24;
 /// The spare is always a little behind, and counts as caught up within this many rounds.
 const SPARE_LAG: Round = 256;
 
@@ -241,8 +243,11 @@ impl Order {
         self.position.begin_checkpoint()
     }
 
-    pub fn begin_turn(&mut self, now: Now) {
-        self.clock.watch(now, &self.position.time);
+    pub fn begin_turn(&mut self, cx: &mut Context) {
+        self.clock.watch(cx.now, &self.position.time);
+        if self.is_in_step_between_sites(cx) {
+            cx.lengthen_turn(ROUND_OF_BLOCKS);
+        }
         self.accepted = None;
     }
 

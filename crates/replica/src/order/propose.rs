@@ -45,6 +45,21 @@ impl Order {
         self.unsynced.is_some()
     }
 
+    /// Whether it works in a spread group, keeps up with that, and has the parents for its next block.
+    pub fn can_vote_first(&self, cx: &Context) -> bool {
+        self.is_in_step_between_sites(cx) && !self.is_syncing() && self.next_round().is_some()
+    }
+
+    pub(super) fn is_in_step_between_sites(&self, cx: &Context) -> bool {
+        self.is_spread(cx) && self.is_at_work(cx)
+    }
+
+    /// Whether a block is likely to leave at once, by the measure of a long hop.
+    pub fn is_about_to_send(&self, cx: &mut Context) -> bool {
+        let overdue = self.unsynced.as_ref().map(|block| block.seen_at + self.distance(cx) / 8);
+        self.is_spread(cx) && overdue.is_some_and(|at| !cx.is_due(at))
+    }
+
     /// Why this member might make its next block. If it can make none, what that waits for.
     pub fn demand(
         &self,
@@ -104,24 +119,24 @@ impl Order {
         })
     }
 
-    /// Starts the block if it is time. Otherwise gives the time, if that is known.
-    pub fn draft(&mut self, cx: &mut Context, demand: Demand) -> Result<Draft, Option<Micros>> {
+    /// Starts the block if it is time.
+    pub fn draft(&mut self, cx: &mut Context, demand: Demand) -> Option<Draft> {
         let (now, round) = (cx.now.monotonic, demand.round);
         let (awaited, wait_ends) = self.awaited(cx, round);
         let paced = self.pacer.block_at(demand);
         let is_wanted = demand.needed || demand.has_inputs;
         let hold = if paced > Some(now) { Hold::Beat } else { Hold::Straggler };
         cx.stages.hold(is_wanted.then_some(hold), now);
-        let at = paced.ok_or(None)?;
+        let at = paced?;
         let at = if awaited == Seats::NONE { at } else { at.max(wait_ends) };
         if !cx.is_due(at) {
-            return Err(Some(at));
+            return None;
         }
-        let links = self.links(cx, round).ok_or(None)?;
+        let links = self.links(cx, round)?;
         let is_bare = self.pacer.is_between_waves(round, now) && !demand.wave_started;
         if cx.unchecked != Unchecked::None && (!is_bare || self.queue.overflows()) {
             cx.unchecked = Unchecked::CalledFor;
-            return Err(Some(now));
+            return None;
         }
         cx.counters.slot_timeouts +=
             u64::from(awaited != Seats::NONE && now < wait_ends + self.slot_wait(cx));
@@ -142,7 +157,7 @@ impl Order {
             cx.stages.queue.record(batch.since, now);
         }
         let has_timer = carries && demand.timer.is_some_and(|due| due <= now);
-        Ok(Draft { vertex, batch, valid: Halves::BOTH, has_timer })
+        Some(Draft { vertex, batch, valid: Halves::BOTH, has_timer })
     }
 
     /// A block that is overdue cuts the next one, and not only those that follow its commit.

@@ -162,15 +162,29 @@ impl<M: Machine> Replica<M> {
         self.cx.events.extend(reseat);
     }
 
-    /// Does this member's share of the group's work. Returns when its next block should be sent, if
-    /// that is known.
-    pub(super) fn take_part(&mut self) -> Option<Micros> {
+    /// Does this member's share of the group's work.
+    pub(super) fn take_part(&mut self) {
+        let downstream = self.prepare_block();
+        self.order.tend_spare(&mut self.cx, &downstream);
+        self.propose(&downstream);
+    }
+
+    /// Between sites, whatever a member does between a round's last block and its own next one adds to
+    /// every round. So it makes that block first, and this says whether all else should wait until that
+    /// has left. Headers' signatures then share its frames. Between two blocks all else has a turn.
+    pub(super) fn vote_first(&mut self) -> bool {
+        if !self.has_put_off && self.order.can_vote_first(&self.cx) {
+            let downstream = self.prepare_block();
+            self.propose(&downstream);
+        }
+        self.has_put_off = self.order.is_about_to_send(&mut self.cx);
+        self.has_put_off || self.calls_for_inputs()
+    }
+
+    fn prepare_block(&mut self) -> Downstream {
         self.unsealer.tend(&mut self.cx, &mut self.order, &self.executor);
         self.order.review_standby(&self.cx);
-        let downstream = self.downstream();
-        self.order.tend_spare(&mut self.cx, &downstream);
-        self.spy();
-        self.propose(&downstream)
+        self.downstream()
     }
 
     fn downstream(&self) -> Downstream {
@@ -185,32 +199,26 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    fn propose(&mut self, downstream: &Downstream) -> Option<Micros> {
+    fn propose(&mut self, downstream: &Downstream) {
+        self.spy();
         let Replica { cx, order, unsealer, executor, insider, .. } = self;
         let now = cx.now.monotonic;
         if order.is_syncing() {
-            return Some(now);
+            return;
         }
         let mut demand = match order.demand(cx, downstream) {
             Ok(demand) => demand,
-            Err(hold) => {
-                cx.stages.hold(hold, now);
-                return None;
-            }
+            Err(hold) => return cx.stages.hold(hold, now),
         };
-        if let Some(at) = insider.as_ref().and_then(|it| it.time_block(cx, order, &mut demand)) {
-            return Some(at);
+        if insider.as_ref().is_some_and(|it| it.time_block(cx, order, &mut demand).is_some()) {
+            return;
         }
-        let mut draft = match order.draft(cx, demand) {
-            Ok(draft) => draft,
-            Err(later) => return later,
-        };
+        let Some(mut draft) = order.draft(cx, demand) else { return };
         if draft.vertex.id.role() != Role::Pass {
             unsealer.give_parts(cx, order, executor, &mut draft);
             insider.iter_mut().for_each(|insider| insider.tamper(&mut draft, now));
         }
         order.make_block(cx, draft, self.checkpoints.is_wanted(cx, order.position()));
-        Some(now)
     }
 
     /// Sends blocks and header signatures.

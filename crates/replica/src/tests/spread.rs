@@ -36,7 +36,8 @@ fn r1_a_stream_and_a_seal_each_take_three_hops() {
     let mut world = busy(1);
     let (first, messages, began) = (world.submitted.len(), world.messages, world.now);
     load(&mut world, &SOUND, 5 * SECOND);
-    assert!(world.messages - messages < 13 * 5 * SECOND / HOP, "{}", world.messages - messages);
+    // A round's block and signature share a message.
+    assert!(world.messages - messages < 7 * 5 * SECOND / HOP, "{}", world.messages - messages);
     world.settle(&ALL, false);
     // Each also waits for up to a round to begin.
     let words = world.checker.words.range(began..).map(|(given, certified)| certified - given);
