@@ -1,6 +1,8 @@
 //! Tells the inputs and messages that a fill may be waiting on from those that can wait.
 
-use harbourline_types::{Action, GroupId, Input, Message, PanelStep, Request, Step, TimeInForce};
+use harbourline_types::{
+    Action, Extract, GroupId, Input, Message, PanelStep, Record, Request, Step, TimeInForce, codec,
+};
 
 /// Whether `input` may pass its owner's earlier orders. A cancel that does so bars its order (O5),
 /// but a cancel-all would leave them to rest.
@@ -25,6 +27,14 @@ pub fn on_a_fills_path(from: GroupId, message: &Message) -> bool {
         Message::Fill(fill, Step::Ready(_)) => fill.home != from,
         other => other.is_urgent() || is_rescue(other),
     }
+}
+
+/// The same for any record of another group's stream.
+pub fn is_awaited(extract: &Extract) -> bool {
+    extract.records.iter().any(|(_, record)| {
+        let from = extract.header.header.group;
+        matches!(codec::decode(record), Ok(Record::Sent(it)) if on_a_fills_path(from, &it.message))
+    })
 }
 
 /// Whether this message ends a fill that has missed its deadline. That takes up to ten in a row, on

@@ -36,6 +36,12 @@ impl WordCredit {
         is_taken
     }
 
+    /// Whether a word for `header` has come, and this group has yet to order its certificate.
+    pub fn has_had_one(&self, header: &Header) -> bool {
+        let credits = Seat::ALL.map(|seat| self.0.get(&PeerId::new(header.group, seat)));
+        credits.into_iter().flatten().flat_map(|it| &it.unmatched).any(|(it, ..)| it == header)
+    }
+
     /// Notes that this group has ordered a certificate of `header`.
     pub fn matched(&mut self, header: &Header) {
         for seat in Seat::ALL {

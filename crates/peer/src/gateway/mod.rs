@@ -10,12 +10,11 @@ use crate::member::Member;
 use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
-use crate::priority::on_a_fills_path;
 use crate::routing::Routing;
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_types::{
-    ActionId, Envelope, Extract, GroupId, Height, Input, PeerId, Record, Records, Seat, Word, codec,
+    ActionId, Envelope, Extract, GroupId, Height, Input, PeerId, Record, Records, Seat, Word,
 };
 use reach::Reach;
 use std::collections::BTreeMap;
@@ -84,13 +83,8 @@ impl Gateway {
         }
     }
 
-    /// Takes note of another group's stream `extract`, and says whether a fill is waiting on it.
-    pub fn stream_arrived(&mut self, extract: &Extract) -> bool {
-        let source = extract.header.header.group;
-        self.heard.insert(source, extract.header.header.height);
-        extract.records.iter().any(|(_, record)| {
-            matches!(codec::decode(record), Ok(Record::Sent(it)) if on_a_fills_path(source, &it.message))
-        })
+    pub fn note_arrival(&mut self, extract: &Extract) {
+        self.heard.insert(extract.header.header.group, extract.header.header.height);
     }
 
     /// Notes that `author` has ordered another group's stream `extract`.
@@ -131,6 +125,7 @@ impl Gateway {
         let brings_records =
             self.streams.carries(now, to, &routing.health) && word.bytes() <= MAX_WORD_BYTES;
         word.body.take_if(|_| !brings_records);
+        self.streams.gave_word(to, word.header.height);
         cx.send(PeerId::new(to, seat), Priority::Now, &PeerMessage::Input(Input::Word(word)));
     }
 

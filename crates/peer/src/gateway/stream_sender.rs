@@ -13,7 +13,7 @@ use crate::wire::PeerMessage;
 use harbourline_flow::Due;
 use harbourline_flow::TimeoutEstimator;
 use harbourline_replica::Timer;
-use harbourline_types::{Envelope, GroupId, Input, Micros, PeerId, Seat};
+use harbourline_types::{Envelope, GroupId, Height, Input, Micros, PeerId, Seat};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -49,6 +49,8 @@ struct Segment {
     /// Whether every route carries it at once.
     is_rescue: bool,
     priority: Priority,
+    /// How long it may wait instead, since words have gone ahead.
+    ride_wait: Option<Micros>,
     certified: Micros,
     sent: bool,
 }
@@ -63,6 +65,8 @@ struct Stream {
     duty_until: Option<Micros>,
     last_duty: Micros,
     stood_down: Micros,
+    /// The last commit for which this member gave its word.
+    worded: Height,
 }
 
 pub struct StreamSender {
@@ -72,6 +76,8 @@ pub struct StreamSender {
     least_wait: Micros,
     /// Between distant sites a timeout costs far more than a frame, so grants go by two routes too.
     pub is_spread: bool,
+    /// How long a certificate that follows its words may wait for a frame that goes anyway (R7).
+    pub ride_wait: Micros,
     due: Due,
     pub backups: u64,
     /// From a record being certified to the other group's reply being certified here.
@@ -84,6 +90,7 @@ impl StreamSender {
         StreamSender {
             me,
             is_spread: false,
+            ride_wait: 0,
             streams,
             overall,
             least_wait,
@@ -138,6 +145,10 @@ impl StreamSender {
         open.find(|it| it.expects_reply).is_some_and(|it| now > it.certified + patience)
     }
 
+    pub fn gave_word(&mut self, to: GroupId, height: Height) {
+        self.streams.entry(to).or_default().worded = height;
+    }
+
     /// Whether `from` sent its stream by way of `author`, though this member should be its way.
     pub fn was_passed_over(
         &self,
@@ -177,6 +188,7 @@ impl StreamSender {
                 has_claim: false,
                 is_rescue: false,
                 priority: Priority::Lazy,
+                ride_wait: None,
                 certified: now,
                 sent: false,
             });
@@ -194,6 +206,10 @@ impl StreamSender {
             let is_backed = segment.has_claim || (self.is_spread && segment.expects_reply);
             let backs_claim = is_backed && self.turn(now, to, health) == 1;
             let stream = self.streams.entry(to).or_default();
+            let is_calm = stream.duty_until.is_none() && !health.closed(now, to).contains(&true);
+            if is_calm && !segment.is_rescue && stream.worded >= source.header().height {
+                segment.ride_wait = Some(self.ride_wait);
+            }
             if backs_claim {
                 // A claim waits for all that is before it in the stream.
                 stream.send_unsent(now, PeerId::new(to, self.me.seat()), links);
@@ -308,9 +324,11 @@ impl Stream {
 impl Segment {
     fn send(&mut self, now: Micros, to: PeerId, links: &mut Links) {
         self.sent = true;
+        let rides_until = self.ride_wait.map(|wait| Priority::By(self.certified + wait));
+        let priority = rides_until.unwrap_or(self.priority);
         let size = |index: u32| self.source.get(index).map_or(0, |record| record.len());
         for extract in parts(&self.indices, size).filter_map(|part| self.source.cut(part)) {
-            links.send(now, to, self.priority, &PeerMessage::Input(Input::Stream(extract)));
+            links.send(now, to, priority, &PeerMessage::Input(Input::Stream(extract)));
             if self.priority == Priority::Now {
                 links.expect_answer(to);
             }

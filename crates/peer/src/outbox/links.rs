@@ -24,6 +24,8 @@ pub enum Priority {
     /// A receipt or a cancel: once the link has had a rest. A quiet link sends at once, since
     /// waiting there would seldom save a frame.
     Lazy,
+    /// With the next frame, or at this time.
+    By(Micros),
     /// Housekeeping: with the next frame, or after a long wait.
     Idle,
 }
@@ -88,6 +90,7 @@ impl Links {
             Priority::Now => now,
             Priority::Soon => link.last_sent + self.rest.saturating_sub(CALM_REST) / 3,
             Priority::Lazy => link.last_sent + self.rest,
+            Priority::By(at) => at,
             Priority::Idle => now + idle_wait_us,
         };
         let due = if due > now { due - due % tick_us.max(1) } else { now };

@@ -1,41 +1,73 @@
-//! Leaves a certificate out of this member's blocks if words have brought the same records (R7).
+//! Leaves a certificate out of this member's blocks if words bring the same records (R7).
 //!
-//! A certificate comes while its words are being voted on. It misses one block if they look complete.
-//! It is dropped only once they have been joined, since a liar's block may never count.
+//! A certificate comes while its words are being voted on. While a group's words have lately been
+//! joined, it waits unchecked until they should have been. Otherwise it is checked, and misses one block
+//! if they look complete. It is dropped only once they have been joined, since a liar's block may never count.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use harbourline_types::{Bytes, Extract, GroupId, Header, Input, QUORUM, Seat, SignedHeader, Word};
+use harbourline_types::{
+    Bytes, Extract, GroupId, Header, Input, Micros, QUORUM, Seat, SignedHeader, Word,
+};
 
 use super::{Order, Round, Seats};
 use crate::Urgency;
+use crate::block::EpochRound;
 use crate::context::Context;
 
 /// The extracts of each group's words that are remembered.
-const REMEMBERED: usize = 8;
+const REMEMBERED: usize = 16;
 /// Past so many certificates, or so many bytes of their records, the next is queued at once.
 const MAX_WAITING: (usize, usize) = (512, 4 << 20);
+/// A certificate waits unchecked for no more than so many round trips, even if no round ends.
+const LONGEST_WAIT: u64 = 4;
+/// Words that are not joined so many rounds after their certificate was queued have failed.
+const FAILED_AFTER: Round = 2;
+/// That costs two rounds, so their group's certificates do not wait unchecked for this long.
+const DOUBT: Micros = 10_000_000;
 
-/// The header and the indices of an extract that words have made.
-type Joined = (Arc<SignedHeader>, Vec<u32>);
+/// The header and the indices of an extract.
+type Outline = (Arc<SignedHeader>, Vec<u32>);
 
-struct Waiting {
+/// Another group whose words have been joined.
+#[derive(Default)]
+struct Partner {
+    joined: VecDeque<Outline>,
+    doubted_until: Micros,
+}
+
+struct Checked {
     extract: Extract,
     urgency: Urgency,
     /// The round of the block that it misses.
     misses: Option<Round>,
 }
 
+struct Unchecked {
+    extract: Extract,
+    /// The round that should join its words, and when to give up on that.
+    round: EpochRound,
+    until: Micros,
+}
+
 #[derive(Default)]
 pub struct Standby {
-    joined: HashMap<GroupId, VecDeque<Joined>>,
-    waiting: Vec<Waiting>,
+    partners: HashMap<GroupId, Partner>,
+    checked: Vec<Checked>,
+    /// Oldest first, like the next.
+    unchecked: VecDeque<Unchecked>,
+    /// Those that have waited in vain, each with the round by which its words have failed.
+    overdue: VecDeque<(EpochRound, Outline)>,
     bytes: usize,
 }
 
-fn indices(records: &[(u32, Bytes)]) -> impl Iterator<Item = &u32> {
+fn indices(records: &[(u32, Bytes)]) -> impl Iterator<Item = &u32> + Clone {
     records.iter().map(|(index, _)| index)
+}
+
+fn outline(extract: &Extract) -> Outline {
+    (extract.header.clone(), indices(&extract.records).copied().collect())
 }
 
 fn size(extract: &Extract) -> usize {
@@ -45,33 +77,46 @@ fn size(extract: &Extract) -> usize {
 impl Standby {
     pub fn note_joined(&mut self, inputs: &[(Seat, Input)]) {
         for (_, input) in inputs {
-            let Input::Stream(Extract { header, records, .. }) = input else { continue };
-            let joined = self.joined.entry(header.header.group).or_default();
-            joined.truncate(REMEMBERED - 1);
-            joined.push_front((header.clone(), indices(records).copied().collect()));
+            let Input::Stream(extract) = input else { continue };
+            let partner = self.partners.entry(extract.header.header.group).or_default();
+            partner.joined.truncate(REMEMBERED - 1);
+            partner.joined.push_front(outline(extract));
         }
     }
 
     /// Keeps a certificate of a group that gives words, and gives back any other input.
     pub fn keep(&mut self, input: Input, urgency: Urgency) -> Option<Input> {
-        let has_room = self.waiting.len() < MAX_WAITING.0 && self.bytes < MAX_WAITING.1;
         match input {
             Input::Stream(extract)
-                if has_room && self.joined.contains_key(&extract.header.header.group) =>
+                if self.has_room() && self.partners.contains_key(&extract.header.header.group) =>
             {
                 self.bytes += size(&extract);
-                self.waiting.push(Waiting { extract, urgency, misses: None });
+                self.checked.push(Checked { extract, urgency, misses: None });
                 None
             }
             other => Some(other),
         }
     }
 
-    fn is_joined(&self, Extract { header, records, .. }: &Extract) -> bool {
-        self.joined[&header.header.group].iter().any(|(its, held)| {
-            (its.header, &its.lineage) == (header.header, &header.lineage)
-                && indices(records).eq(held)
+    fn has_room(&self) -> bool {
+        self.checked.len() + self.unchecked.len() < MAX_WAITING.0 && self.bytes < MAX_WAITING.1
+    }
+
+    fn has_joined<'a>(
+        &self,
+        signed: &SignedHeader,
+        indices: impl Iterator<Item = &'a u32> + Clone,
+    ) -> bool {
+        let mut joined =
+            self.partners.get(&signed.header.group).into_iter().flat_map(|it| &it.joined);
+        joined.any(|(its, held)| {
+            (its.header, &its.lineage) == (signed.header, &signed.lineage)
+                && indices.clone().eq(held)
         })
+    }
+
+    fn is_joined(&self, extract: &Extract) -> bool {
+        self.has_joined(&extract.header, indices(&extract.records))
     }
 }
 
@@ -83,13 +128,62 @@ fn would_make(words: &[&Word], extract: &Extract) -> bool {
 }
 
 impl Order {
-    /// Queues the certificates that this member's next block is to hold, once it could make that.
-    pub fn review_standby(&mut self, cx: &Context) {
-        let Some(round) = self.standby.waiting.first().and_then(|_| self.next_round()) else {
+    /// Takes an unchecked certificate that has had words, unless they are unlikely to make it needless.
+    pub fn stand_by(&mut self, cx: &mut Context, extract: Extract) -> Option<Extract> {
+        let (header, now) = (&extract.header.header, cx.now.monotonic);
+        if self.standby.partners.get(&header.group).is_none_or(|it| now < it.doubted_until)
+            || !self.standby.has_room()
+            || !self.is_in_step_between_sites(cx)
+        {
+            return Some(extract);
+        }
+        let round = (self.position.epoch(), self.epoch.attendance.latest(cx.me.index()) + 1);
+        let until = now + LONGEST_WAIT * self.round_trip(cx);
+        cx.wake_at(until);
+        self.standby.bytes += size(&extract);
+        self.standby.unchecked.push_back(Unchecked { extract, round, until });
+        None
+    }
+
+    /// Queues the certificates that this member's next block is to hold.
+    pub fn review_standby(&mut self, cx: &mut Context) {
+        self.review_unchecked(cx);
+        self.review_checked(cx);
+    }
+
+    fn review_unchecked(&mut self, cx: &mut Context) {
+        let at @ (epoch, decided) = self.position.at();
+        while let Some(Unchecked { extract, .. }) =
+            self.standby.unchecked.pop_front_if(|it| it.round <= at || cx.is_due(it.until))
+        {
+            self.standby.bytes -= size(&extract);
+            if self.standby.is_joined(&extract) {
+                cx.counters.certificates_spared += 1;
+                continue;
+            }
+            let (outline, input) = (outline(&extract), Input::Stream(extract));
+            if cx.verifier.all_valid([&input]) {
+                self.standby.overdue.push_back(((epoch, decided + FAILED_AFTER), outline));
+                self.queue_certificate(cx, input, Urgency::Urgent);
+            }
+        }
+        let standby = &mut self.standby;
+        while let Some((_, (signed, held))) = standby.overdue.pop_front_if(|(by, _)| *by <= at) {
+            if !standby.has_joined(&signed, held.iter()) {
+                cx.counters.words_failed += 1;
+                let partner = standby.partners.entry(signed.header.group).or_default();
+                partner.doubted_until = cx.now.monotonic + DOUBT;
+            }
+        }
+    }
+
+    /// They wait until this member could make its next block.
+    fn review_checked(&mut self, cx: &mut Context) {
+        let Some(round) = self.standby.checked.first().and_then(|_| self.next_round()) else {
             return;
         };
         let standby = &mut self.standby;
-        let due = Vec::from_iter(standby.waiting.extract_if(.., |it| it.misses != Some(round)));
+        let due = Vec::from_iter(standby.checked.extract_if(.., |it| it.misses != Some(round)));
         if due.is_empty() {
             return;
         }
@@ -100,22 +194,25 @@ impl Order {
                 unordered.entry(word.header).or_default().push(word);
             }
         }
-        for Waiting { extract, urgency, misses } in due {
+        let mut needed = Vec::new();
+        for Checked { extract, urgency, misses } in due {
             let words = unordered.get(&extract.header.header);
             if misses.is_none() && words.is_some_and(|words| would_make(words, &extract)) {
-                standby.waiting.push(Waiting { extract, urgency, misses: Some(round) });
+                standby.checked.push(Checked { extract, urgency, misses: Some(round) });
                 continue;
             }
             standby.bytes -= size(&extract);
-            if !standby.is_joined(&extract) {
-                // One that a full queue drops is sent again (R2).
-                _ = self.queue.push(
-                    Input::Stream(extract),
-                    urgency,
-                    &cx.settings,
-                    cx.now.monotonic,
-                );
+            match standby.is_joined(&extract) {
+                true => cx.counters.certificates_spared += 1,
+                false => needed.push((Input::Stream(extract), urgency)),
             }
         }
+        needed.into_iter().for_each(|(input, urgency)| self.queue_certificate(cx, input, urgency));
+    }
+
+    fn queue_certificate(&mut self, cx: &mut Context, input: Input, urgency: Urgency) {
+        cx.counters.certificates_needed += u64::from(urgency != Urgency::Lazy);
+        // One that a full queue drops is sent again (R2).
+        _ = self.queue.push(input, urgency, &cx.settings, cx.now.monotonic);
     }
 }

@@ -183,7 +183,7 @@ impl<M: Machine> Replica<M> {
 
     fn prepare_block(&mut self) -> Downstream {
         self.unsealer.tend(&mut self.cx, &mut self.order, &self.executor);
-        self.order.review_standby(&self.cx);
+        self.order.review_standby(&mut self.cx);
         self.downstream()
     }
 

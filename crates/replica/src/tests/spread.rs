@@ -1,6 +1,7 @@
 //! A group whose members are at different sites.
 
-use harbourline_types::{Micros, Millis};
+use harbourline_types::io::Now;
+use harbourline_types::{Digest, GroupId, Input, Micros, Millis, Record, Word, WordBody, fixture};
 use rand::prelude::*;
 
 use super::scenarios::{ALL, SOUND};
@@ -80,6 +81,58 @@ fn g7_a_resting_spares_complaint_lapses() {
     assert!(world.replica(3).is_silent(mate));
     load(&mut world, &SOUND, 3 * SECOND);
     assert!(world.replica(3).is_resting() && !world.replica(3).is_silent(mate));
+}
+
+/// A ledger's words, or its certificate, wait for no block but one that is about to leave.
+#[test]
+fn r1_a_slow_sync_holds_no_signature_for_long() {
+    let conditions = Conditions { delay: HOP, sync: 30 * MS, ..Conditions::default() };
+    let mut world = sealing(4, conditions);
+    load(&mut world, &SOUND, 4 * SECOND);
+    let certify = world.replica(0).stages().certify.recent(world.now);
+    assert!(certify.count > 20 && certify.percentile(90) < HOP + 20 * MS, "{certify:?}");
+}
+
+/// Another group's next commit, whose words go to `seats`, and whose certificate follows a hop later.
+/// Says whether seat 0 left that unchecked.
+fn hear_commit(world: &mut World, height: u64, seats: &[usize], is_forged: bool) -> bool {
+    let records = [Record::Gone(Vec::new())];
+    let commit = fixture::certify(&world.genesis, (GroupId(1), height, 0), Digest::ZERO, &records);
+    let mut extract = commit.extract(&[0]);
+    for &seat in seats {
+        let (header, (by, signature)) = (extract.header.header, extract.header.signatures[seat]);
+        let (records, proof) = (extract.records.clone(), extract.proof.clone());
+        let body = (seat == 0).then_some(WordBody { records, proof });
+        let word = Word { header, lineage: Vec::new(), by, signature, claim: 0, body };
+        world.give(seat, Input::Word(word.into()), Urgency::Urgent);
+    }
+    world.run_for(HOP);
+    if is_forged {
+        extract.records[0].1 = vec![0].into();
+    }
+    let now = Now { monotonic: world.now, wall: wall(world.now) };
+    world.processes[0].replica.as_mut().unwrap().stand_by(extract, now).is_none()
+}
+
+#[test]
+fn r7_a_certificate_waits_unchecked_only_while_words_are_enough() {
+    let mut world = World::beside_another_group(Conditions { delay: HOP, ..Conditions::default() });
+    ALL.into_iter().for_each(|p| world.start(p));
+    load(&mut world, &SOUND, 6 * SECOND);
+    let mut heights = 1..;
+    let mut hear = |seats: &[usize], is_forged| {
+        let waits = hear_commit(&mut world, heights.next().unwrap(), seats, is_forged);
+        load(&mut world, &SOUND, 8 * HOP);
+        let it = world.replica(0).status().counters;
+        (waits, [it.certificates_spared, it.certificates_needed, it.words_failed])
+    };
+    assert_eq!(hear(&SOUND, false), (false, [0, 0, 0]), "no words have been joined yet");
+    assert_eq!(hear(&SOUND, false), (true, [1, 0, 0]));
+    assert_eq!(hear(&[0, 1], true), (true, [1, 0, 0]), "a forgery is never ordered");
+    assert_eq!(hear(&[0, 1], false), (true, [1, 1, 1]), "a member has dropped its word");
+    assert_eq!(hear(&SOUND, false), (false, [1, 1, 1]));
+    let waits = (0..40).position(|_| hear(&SOUND, false).0);
+    assert!(waits.is_some_and(|commits| commits > 10), "the doubt lasts, and ends: {waits:?}");
 }
 
 #[test]
