@@ -11,6 +11,7 @@ use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
 use crate::routing::Routing;
+use crate::routing::pairing::{route_after, usual_seat};
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_types::{
@@ -122,10 +123,17 @@ impl Gateway {
             return;
         }
         let seat = routing.seat_for_words(now, to);
-        let brings_records =
-            self.streams.carries(now, to, &routing.health) && word.bytes() <= MAX_WORD_BYTES;
+        // A member that has lost its slot is too late with its word, as a rule.
+        let (pair, usual) = ((cx.group(), to), usual_seat(cx.group(), to));
+        let stands_in =
+            member.replica.demoted() == Some(usual) && route_after(pair, usual, 1) == cx.id.seat();
+        let brings_records = (stands_in || self.streams.carries(now, to, &routing.health))
+            && word.bytes() <= MAX_WORD_BYTES;
         word.body.take_if(|_| !brings_records);
-        self.streams.gave_word(to, word.header.height);
+        // What spoils words one way most likely spoils them both ways.
+        if member.replica.trusts_words(to, now) {
+            self.streams.gave_word(to, word.header.height);
+        }
         cx.send(PeerId::new(to, seat), Priority::Now, &PeerMessage::Input(Input::Word(word)));
     }
 

@@ -30,8 +30,8 @@ const LONGEST_TURN: Micros = 600_000;
 const FIRST_DUTY: Micros = 500_000;
 const LONGEST_DUTY: Micros = 60_000_000;
 
-/// A reply takes about two round trips. After this many, its group is late.
-const LATE_ROUND_TRIPS: u64 = 6;
+/// A reply takes four round trips, and seven from a hub at its peak. After this many, its group is late.
+const LATE_ROUND_TRIPS: u64 = 15;
 
 /// An extract ends with the record that takes it to this size, since it must fit in a block.
 const EXTRACT_BYTES: usize = 2 << 20;
@@ -65,7 +65,7 @@ struct Stream {
     duty_until: Option<Micros>,
     last_duty: Micros,
     stood_down: Micros,
-    /// The last commit for which this member gave its word.
+    /// The last commit for which this member gave a word that is likely to be enough.
     worded: Height,
 }
 

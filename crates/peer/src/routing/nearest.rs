@@ -42,6 +42,10 @@ impl Nearest {
         if must_search && !known.is_searching {
             known.gap = 0;
         }
+        // Once the usual member has proved near, further pings are only to notice a move.
+        if !must_search && known.round_trip(own).is_some() {
+            known.gap = GAPS.1;
+        }
         if now >= known.pinged + known.gap {
             known.is_awaited = Seat::ALL.map(|seat| must_search || seat == own);
             (known.pinged, known.is_searching) = (now, must_search);

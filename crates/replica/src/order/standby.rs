@@ -22,9 +22,8 @@ const REMEMBERED: usize = 16;
 const MAX_WAITING: (usize, usize) = (512, 4 << 20);
 /// A certificate waits unchecked for no more than so many round trips, even if no round ends.
 const LONGEST_WAIT: u64 = 4;
-/// Words that are not joined so many rounds after their certificate was queued have failed.
-const FAILED_AFTER: Round = 2;
-/// That costs two rounds, so their group's certificates do not wait unchecked for this long.
+/// Words that come too late cost a certificate that waits two rounds. So none waits until its group's words
+/// have all been in time for this long.
 const DOUBT: Micros = 10_000_000;
 
 /// The header and the indices of an extract.
@@ -57,8 +56,8 @@ pub struct Standby {
     checked: Vec<Checked>,
     /// Oldest first, like the next.
     unchecked: VecDeque<Unchecked>,
-    /// Those that have waited in vain, each with the round by which its words have failed.
-    overdue: VecDeque<(EpochRound, Outline)>,
+    /// All that have had words, waiting or not, each with the last round that may join those in time.
+    expected: VecDeque<(EpochRound, Outline)>,
     bytes: usize,
 }
 
@@ -130,19 +129,28 @@ fn would_make(words: &[&Word], extract: &Extract) -> bool {
 impl Order {
     /// Takes an unchecked certificate that has had words, unless they are unlikely to make it needless.
     pub fn stand_by(&mut self, cx: &mut Context, extract: Extract) -> Option<Extract> {
-        let (header, now) = (&extract.header.header, cx.now.monotonic);
-        if self.standby.partners.get(&header.group).is_none_or(|it| now < it.doubted_until)
-            || !self.standby.has_room()
-            || !self.is_in_step_between_sites(cx)
-        {
+        let (group, now) = (extract.header.header.group, cx.now.monotonic);
+        if !self.standby.has_room() || !self.is_in_step_between_sites(cx) {
             return Some(extract);
         }
         let round = (self.position.epoch(), self.epoch.attendance.latest(cx.me.index()) + 1);
+        if self.standby.partners.contains_key(&group) && self.standby.expected.len() < MAX_WAITING.0
+        {
+            self.standby.expected.push_back(((round.0, round.1 + 1), outline(&extract)));
+        }
+        if !self.trusts_words(group, now) {
+            return Some(extract);
+        }
         let until = now + LONGEST_WAIT * self.round_trip(cx);
         cx.wake_at(until);
         self.standby.bytes += size(&extract);
         self.standby.unchecked.push_back(Unchecked { extract, round, until });
         None
+    }
+
+    /// Whether the words of `group` have lately all been joined in time.
+    pub fn trusts_words(&self, group: GroupId, now: Micros) -> bool {
+        self.standby.partners.get(&group).is_some_and(|it| it.doubted_until <= now)
     }
 
     /// Queues the certificates that this member's next block is to hold.
@@ -152,7 +160,7 @@ impl Order {
     }
 
     fn review_unchecked(&mut self, cx: &mut Context) {
-        let at @ (epoch, decided) = self.position.at();
+        let at = self.position.at();
         while let Some(Unchecked { extract, .. }) =
             self.standby.unchecked.pop_front_if(|it| it.round <= at || cx.is_due(it.until))
         {
@@ -161,14 +169,13 @@ impl Order {
                 cx.counters.certificates_spared += 1;
                 continue;
             }
-            let (outline, input) = (outline(&extract), Input::Stream(extract));
+            let input = Input::Stream(extract);
             if cx.verifier.all_valid([&input]) {
-                self.standby.overdue.push_back(((epoch, decided + FAILED_AFTER), outline));
                 self.queue_certificate(cx, input, Urgency::Urgent);
             }
         }
         let standby = &mut self.standby;
-        while let Some((_, (signed, held))) = standby.overdue.pop_front_if(|(by, _)| *by <= at) {
+        while let Some((_, (signed, held))) = standby.expected.pop_front_if(|(by, _)| *by <= at) {
             if !standby.has_joined(&signed, held.iter()) {
                 cx.counters.words_failed += 1;
                 let partner = standby.partners.entry(signed.header.group).or_default();

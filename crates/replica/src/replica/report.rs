@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use harbourline_types::{Committee, Digest, Height, Machine, Micros, Millis, Seat};
+use harbourline_types::{Committee, Digest, GroupId, Height, Machine, Micros, Millis, Seat};
 
 use super::Replica;
 use crate::context::Unchecked;
@@ -176,6 +176,11 @@ impl<M: Machine> Replica<M> {
     /// When `seat` was last proved to have broken the rules.
     pub fn last_caught(&self, seat: Seat) -> Option<Micros> {
         self.order.last_caught(seat)
+    }
+
+    /// Whether the words of `group` have lately all been joined in time (R7).
+    pub fn trusts_words(&self, group: GroupId, now: Micros) -> bool {
+        self.order.trusts_words(group, now)
     }
 
     pub fn stages(&self) -> &Stages {

@@ -128,11 +128,12 @@ fn r7_a_certificate_waits_unchecked_only_while_words_are_enough() {
     };
     assert_eq!(hear(&SOUND, false), (false, [0, 0, 0]), "no words have been joined yet");
     assert_eq!(hear(&SOUND, false), (true, [1, 0, 0]));
-    assert_eq!(hear(&[0, 1], true), (true, [1, 0, 0]), "a forgery is never ordered");
     assert_eq!(hear(&[0, 1], false), (true, [1, 1, 1]), "a member has dropped its word");
     assert_eq!(hear(&SOUND, false), (false, [1, 1, 1]));
+    assert!(!(0..40).any(|_| hear(&[0, 1], false).0), "the doubt lasts while words fail");
     let waits = (0..40).position(|_| hear(&SOUND, false).0);
-    assert!(waits.is_some_and(|commits| commits > 10), "the doubt lasts, and ends: {waits:?}");
+    assert!(waits.is_some_and(|commits| commits > 10), "and then for a while: {waits:?}");
+    assert!(matches!(hear(&[0, 1], true), (true, [2, 1, _])), "a forgery is never ordered");
 }
 
 #[test]
