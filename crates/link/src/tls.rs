@@ -60,7 +60,7 @@ pub fn server_config(network: &NetworkId, own: &SecretKey) -> Arc<ServerConfig> 
         .expect("the provider supports TLS 1.3")
         .with_client_cert_verifier(Arc::new(AnyKey))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity(own))));
-    config.alpn_protocols = wire::names(network);
+    config.alpn_protocols = wire::names(network, true);
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Arc::new(config)
@@ -78,7 +78,7 @@ fn dialler(network: &NetworkId, own: Option<&SecretKey>) -> Arc<ClientConfig> {
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(AnyKey))
         .with_client_cert_resolver(Arc::new(OwnKey(own.map(identity))));
-    config.alpn_protocols = wire::names(network);
+    config.alpn_protocols = wire::names(network, own.is_some());
     config.resumption = rustls::client::Resumption::disabled();
     Arc::new(config)
 }

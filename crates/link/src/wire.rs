@@ -9,6 +9,8 @@ use harbourline_types::{NetworkId, version::WIRE};
 use rustls::CommonState;
 
 const NOTICE: &[u8] = b"harbourline/notice";
+/// Ends the name of the same wire, between peers that can send datagrams. Those of format 6 cannot.
+const COURIERS: &[u8] = b"+courier";
 
 /// What a finished handshake has led to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,8 +24,15 @@ pub enum Agreement {
 }
 
 /// The ALPN names of both sides, best first.
-pub(crate) fn names(network: &NetworkId) -> Vec<Vec<u8>> {
-    vec![format!("harbourline/{WIRE}/{network}").into_bytes(), NOTICE.to_vec()]
+pub(crate) fn names(network: &NetworkId, is_peer: bool) -> Vec<Vec<u8>> {
+    let wire = format!("harbourline/{WIRE}/{network}").into_bytes();
+    let with_couriers = is_peer.then(|| [&wire, COURIERS].concat());
+    with_couriers.into_iter().chain([wire, NOTICE.to_vec()]).collect()
+}
+
+/// Whether the ends of a finished handshake may hand their link to couriers.
+pub fn has_couriers(connection: &CommonState) -> bool {
+    connection.alpn_protocol().is_some_and(|name| name.ends_with(COURIERS))
 }
 
 impl Agreement {

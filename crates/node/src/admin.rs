@@ -31,6 +31,9 @@ pub struct Status {
     pub peer: harbourline_peer::Status,
     /// The peers that it has a connection to.
     pub links: Vec<PeerId>,
+    /// How the link to each of them stands.
+    #[serde(default)]
+    pub paths: BTreeMap<PeerId, LinkStatus>,
     pub sessions: usize,
     pub counters: Counters,
     /// How long the loop's turns took, and how late it woke for its alarms.
@@ -38,6 +41,27 @@ pub struct Status {
     pub stages: BTreeMap<String, Stage>,
     #[serde(default)]
     pub threads: BTreeMap<String, Thread>,
+}
+
+/// This end of a link. The counts are those of its present transport, since it connected.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub transport: Transport,
+    pub round_trip_us: u64,
+    /// The most that may be on its way, and what the peer holds for the other end.
+    pub window_bytes: u64,
+    pub backlog_bytes: u64,
+    pub packets_sent: u64,
+    pub packets_lost: u64,
+    /// Those that parity made up for are not sent again.
+    pub packets_resent: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Transport {
+    Tcp,
+    Udp,
 }
 
 /// Totals since the process started.

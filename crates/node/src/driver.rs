@@ -100,6 +100,7 @@ impl Driver {
             limits: config.limits.clone(),
             max_strangers,
             may_be_twin: allow_faults,
+            far: net::FAR,
         };
         let listen = settings.listen;
         let net = Network::new(settings, poll.registry(), waker);
@@ -238,7 +239,7 @@ impl Driver {
             let has_synced = self.sync_here()?;
             self.wait(&mut ready, !has_synced)?;
         }
-        self.net.flush(Duration::MAX);
+        self.net.finish();
         Ok(())
     }
 
@@ -364,6 +365,7 @@ impl Driver {
             uptime_ms: self.clock.now().monotonic / 1000,
             peer: self.peer.status().given(has_files),
             links: self.net.linked(),
+            paths: self.net.paths(),
             sessions: self.net.session_count(),
             counters: Counters {
                 log_lines_dropped: harbourline_console::queue::dropped(),

@@ -14,6 +14,7 @@ fn flatten(status: Status) -> Value {
     all["network"] = json!(status.network);
     all["uptime_ms"] = json!(status.uptime_ms);
     all["links"] = json!(status.links);
+    all["paths"] = json!(status.paths);
     for (name, value) in json!(status.counters).as_object().into_iter().flatten() {
         let kind = if name.starts_with("longest") { "gauges" } else { "counters" };
         all[kind][format!("node_{name}")] = value.clone();

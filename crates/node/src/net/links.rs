@@ -147,6 +147,7 @@ impl Network {
         }
         for at in (0..link.up.len()).rev() {
             let id = self.links[to.index()].up[at].id;
+            self.consider_courier(id);
             match self.writer(id) {
                 Some(stream) if stream.backlog() <= MAX_BACKLOG => stream.push(body),
                 _ => self.close(id, &"it does not read"),
@@ -346,6 +347,7 @@ impl Network {
         self.writer(new.id).into_iter().for_each(|stream| stream.push_raw(&waiting));
         tracing::debug!(%peer, "link up");
         self.events.push(Event::LinkUp(peer));
+        self.consider_courier(new.id);
     }
 
     pub(super) fn link_broke(&mut self, peer: PeerId, id: Id, why: &dyn Display) {

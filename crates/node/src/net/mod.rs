@@ -1,6 +1,7 @@
 //! All of a peer's connections, on one port and one thread.
 
 mod admit;
+mod far;
 pub mod greeting;
 mod links;
 mod reading;
@@ -10,10 +11,12 @@ mod stream;
 mod tcp;
 #[cfg(test)]
 mod tests;
+mod udp;
 mod writing;
 
 use crate::Limits;
 use crate::admin::{Counters, Filter};
+pub use far::FAR;
 use harbourline_link::{
     rustls::{ClientConfig, ServerConfig},
     tls,
@@ -49,6 +52,8 @@ pub struct Settings {
     pub max_strangers: usize,
     /// Whether mates are to link with it beside another run of its key, as tests of twins need.
     pub may_be_twin: bool,
+    /// The round trip from which a link gets a courier.
+    pub far: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +73,7 @@ struct Connection {
     role: Role,
     source: IpAddr,
     /// When it is closed, unless it is a peer's by then. A session's moves on as it speaks.
+    /// A peer's is when it may next be given a courier.
     deadline: Instant,
     /// Whether it is in [`Network::unread`] or [`Network::unwritten`].
     unread: bool,
@@ -81,6 +87,7 @@ enum Timer {
     Deadline(Id),
     Dial(PeerId),
     Read(Id),
+    Courier(Id),
     Accept,
 }
 
@@ -191,6 +198,7 @@ impl Network {
                 Timer::Deadline(id) => self.check_deadline(id),
                 Timer::Dial(peer) => self.redial(peer),
                 Timer::Read(id) => self.unread.push_back(id),
+                Timer::Courier(id) => self.wake_courier(id),
                 Timer::Accept => self.accept(),
             }
         }
@@ -242,6 +250,7 @@ impl Network {
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.role = role;
             if let Role::Peer(_) = role {
+                connection.deadline = self.now;
                 connection.stream.keep_buffers();
                 connection.stream.socket.delay_acks();
             }

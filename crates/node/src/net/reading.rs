@@ -1,6 +1,6 @@
 //! Reads the sockets that are ready, fairly, and cuts what comes into frames.
 
-use super::{Connection, HANDSHAKE_TIME, Id, Network, Role, Timer, greeting, links};
+use super::{Connection, HANDSHAKE_TIME, Id, Network, Role, Timer, far, greeting, links};
 use harbourline_link::frame;
 use harbourline_types::{codec, io::Event, limits};
 use std::io;
@@ -27,9 +27,13 @@ fn cost_of(frame: &[u8]) -> usize {
 impl Network {
     pub(super) fn note_ready(&mut self, event: &mio::event::Event) {
         let id = event.token().0 as Id;
+        if let Some(id) = id.checked_sub(far::UDP as Id) {
+            return self.note_udp_ready(id, event);
+        }
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.ending |= event.is_read_closed() || event.is_error();
-        if (event.is_readable() || connection.ending) && !connection.unread {
+        connection.stream.is_readable |= event.is_readable() || connection.ending;
+        if connection.stream.is_readable && !connection.unread {
             connection.unread = true;
             self.unread.push_back(id);
         }
@@ -71,13 +75,11 @@ impl Network {
             // A session's frames from an earlier turn go first, and hold back what follows them.
             let is_behind =
                 connection.role == Role::Session && frame::is_whole(&connection.stream.incoming);
+            let (scratch, is_ending) = (&mut self.scratch[..size], connection.ending);
             let read = match is_behind {
                 true => Ok(0),
-                false => connection.stream.read(&mut self.scratch[..size], &mut self.counters),
+                false => connection.stream.read(scratch, is_ending, &mut self.counters),
             };
-            // A short read has emptied the socket, so new data will bring a new event.
-            let has_more =
-                is_behind || read.as_ref().is_ok_and(|&n| n == size || n > 0 && connection.ending);
             if connection.stream.tls.wants_write() {
                 self.writer(id);
             }
@@ -94,12 +96,13 @@ impl Network {
             budget =
                 budget.saturating_sub(least.map_or(0, |least| length.max(least).max(handed_on)));
             if let Some(Connection { stream, unread, .. }) = self.connections.get_mut(&id) {
-                *unread = has_more || frame::is_whole(&stream.incoming);
+                *unread = stream.has_more() || frame::is_whole(&stream.incoming);
                 again.extend(unread.then_some(id));
                 if handed_on > 0 {
                     stream.shrink_incoming();
                 }
             }
+            self.tend_courier(id);
         }
         self.unread.extend(again);
     }
@@ -147,6 +150,7 @@ impl Network {
                 (Err(_), Role::Session) => {
                     self.say_goodbye(id, harbourline_types::Reason::Malformed)
                 }
+                (Err(_), Role::Peer(_)) if self.take_mark(id) => {}
                 (Err(error), _) => self.close(id, &error),
             }
         }

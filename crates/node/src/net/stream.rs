@@ -1,12 +1,13 @@
-//! One non-blocking TLS connection that carries frames.
+//! One non-blocking TLS connection that carries frames, by itself or through a courier.
 
+use super::far::{Far, MARK};
 use super::socket::Socket;
 use crate::admin::Counters;
 use bytes::{Buf, BytesMut};
 use harbourline_link::{frame, rustls};
 use mio::net::TcpStream;
 use std::io::{self, BufRead, ErrorKind, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Bytes encrypted ahead of the socket. A write takes this much at once.
 const WRITE: usize = 512 << 10;
@@ -17,6 +18,9 @@ const STRANGER_KEEPS: usize = 4 << 10;
 pub struct Stream {
     pub socket: Socket,
     pub tls: rustls::Connection,
+    pub far: Option<Box<Far>>,
+    /// Whether the TCP socket may hold something.
+    pub is_readable: bool,
     /// Decrypted bytes that are not yet whole frames.
     pub incoming: BytesMut,
     outgoing: BytesMut,
@@ -39,6 +43,8 @@ impl Stream {
         Ok(Stream {
             socket: Socket::new(socket),
             tls,
+            far: None,
+            is_readable: false,
             incoming,
             outgoing,
             blocked,
@@ -72,7 +78,7 @@ impl Stream {
 
     /// Bytes that wait to be sent.
     pub fn backlog(&self) -> usize {
-        self.outgoing.len()
+        self.outgoing.len() + self.far.as_ref().map_or(0, |far| far.courier.backlog())
     }
 
     /// Queues a frame.
@@ -83,6 +89,9 @@ impl Stream {
 
     /// Queues bytes that are already framed.
     pub fn push_raw(&mut self, bytes: &[u8]) {
+        if let Some(far) = &mut self.far {
+            return far.courier.push(bytes);
+        }
         self.outgoing.extend_from_slice(bytes);
         self.allocated = self.allocated.max(self.outgoing.capacity());
     }
@@ -93,8 +102,41 @@ impl Stream {
         self.finishing = true;
     }
 
-    /// Reads once, through `scratch`, and returns how much it read. The end is an error.
-    pub fn read(&mut self, scratch: &mut [u8], counters: &mut Counters) -> io::Result<usize> {
+    /// Whether its sockets may hold something that will bring no new event.
+    pub fn has_more(&self) -> bool {
+        self.is_readable || self.far.as_ref().is_some_and(|far| far.is_readable())
+    }
+
+    /// Drops the mark that `incoming` begins with. What follows it is for the courier.
+    pub fn pass_mark(&mut self) -> io::Result<()> {
+        let (rest, Some(far)) = (self.incoming.split(), &mut self.far) else { return Ok(()) };
+        far.is_marked = true;
+        let taken =
+            far.courier.take_streamed(&rest[MARK.len()..], Instant::now(), &mut self.incoming);
+        taken.map_err(io::Error::other)
+    }
+
+    /// Reads each socket once, through `scratch`, and returns how much it read. The end is an error.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        is_ending: bool,
+        counters: &mut Counters,
+    ) -> io::Result<usize> {
+        release(&mut self.incoming, self.keeps);
+        let mut length = 0;
+        if self.is_readable {
+            length = self.read_tls(scratch, counters)?;
+            // A short read has emptied the socket, so new data will bring a new event.
+            self.is_readable = length == scratch.len() || length > 0 && is_ending;
+        }
+        if let Some(far) = &mut self.far {
+            length += far.read(scratch, &mut self.incoming, counters)?;
+        }
+        Ok(length)
+    }
+
+    fn read_tls(&mut self, scratch: &mut [u8], counters: &mut Counters) -> io::Result<usize> {
         let length = match self.socket.read(scratch) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
@@ -102,7 +144,6 @@ impl Stream {
         };
         counters.reads += 1;
         counters.bytes_read += length as u64;
-        release(&mut self.incoming, self.keeps);
         let mut rest = &scratch[..length];
         // After the other side's close, rustls takes no more.
         while !rest.is_empty() && self.tls.read_tls(&mut rest)? > 0 {
@@ -110,7 +151,13 @@ impl Stream {
             let mut reader = self.tls.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let taken = plain.len();
-                self.incoming.extend_from_slice(plain);
+                match self.far.as_mut().filter(|far| far.is_marked) {
+                    Some(far) => far
+                        .courier
+                        .take_streamed(plain, Instant::now(), &mut self.incoming)
+                        .map_err(io::Error::other)?,
+                    None => self.incoming.extend_from_slice(plain),
+                }
                 reader.consume(taken);
             }
         }
@@ -119,8 +166,14 @@ impl Stream {
 
     /// Writes until all is sent or the socket is full.
     pub fn flush(&mut self, counters: &mut Counters) -> io::Result<()> {
+        if let Some(far) = &mut self.far {
+            far.flush(counters);
+        }
         while !self.blocked {
             if !self.tls.wants_write() {
+                if let Some(far) = self.far.as_mut().filter(|_| self.outgoing.is_empty()) {
+                    self.outgoing.extend_from_slice(&far.courier.for_stream(WRITE));
+                }
                 if self.outgoing.is_empty() {
                     release(&mut self.outgoing, self.keeps);
                     self.allocated = self.outgoing.capacity();

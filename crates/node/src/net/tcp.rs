@@ -1,9 +1,12 @@
 //! Sets TCP up for members, who send each other a burst in every round and wait for its last byte (journal 354).
 
+use harbourline_courier::Figures;
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 /// Controls that send a burst at once, where BBR would pace it out. Linux lets any user choose Reno.
 const UNPACED: [&[u8]; 2] = [b"cubic", b"reno"];
@@ -27,12 +30,44 @@ pub fn dial(address: SocketAddr) -> io::Result<mio::net::TcpStream> {
     }
 }
 
+/// What the kernel knows of a connection.
+pub struct Info {
+    pub figures: Figures,
+    pub least_trip: Duration,
+    /// The most bytes in a packet, after its headers.
+    pub segment: usize,
+}
+
+/// No crate that we use wraps `TCP_INFO`.
+#[allow(unsafe_code)]
+pub fn info(socket: &mio::net::TcpStream) -> io::Result<Info> {
+    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct holds only integers, and the kernel writes at most `size` bytes of it.
+    let info = unsafe {
+        let (mut info, fd) = (std::mem::zeroed::<libc::tcp_info>(), socket.as_raw_fd());
+        match libc::getsockopt(fd, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
+        {
+            0 => info,
+            _ => return Err(io::Error::last_os_error()),
+        }
+    };
+    let (segment, micros) =
+        (info.tcpi_snd_mss as usize, |it: u32| Duration::from_micros(it.into()));
+    let figures = Figures {
+        round_trip: micros(info.tcpi_rtt),
+        window: info.tcpi_snd_cwnd as usize * segment,
+        sent: info.tcpi_segs_out.into(),
+        lost: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).into(),
+        resent: info.tcpi_total_retrans.into(),
+    };
+    Ok(Info { figures, least_trip: micros(info.tcpi_min_rtt.min(info.tcpi_rtt)), segment })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use mio::{Events, Interest, Poll, Token};
     use socket2::SockRef;
-    use std::time::Duration;
 
     #[test]
     fn both_ends_are_unpaced() {

@@ -53,6 +53,7 @@ impl Host {
             limits: Limits { sessions: 2, session_buffers_mb: 4, ..Limits::default() },
             max_strangers: MAX_STRANGERS,
             may_be_twin: false,
+            far: FAR,
         };
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let net = Network::new(settings, poll.registry(), waker).unwrap();

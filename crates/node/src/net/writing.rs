@@ -62,6 +62,7 @@ impl Network {
         if let Err(error) = connection.stream.flush(&mut self.counters) {
             self.close(id, &error);
         }
+        self.time_courier(id);
     }
 
     pub(super) fn write_side_by_side(&mut self) {
@@ -76,6 +77,7 @@ impl Network {
             self.counters.writes += counters.writes;
             self.counters.bytes_written += counters.bytes_written;
             result.unwrap_or_else(|error| self.close(id, &error));
+            self.time_courier(id);
         }
     }
 }

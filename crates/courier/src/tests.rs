@@ -1,0 +1,382 @@
+//! Two ends on a made-up clock, with a line between them that loses, delays and queues.
+
+use super::*;
+use proptest::prelude::*;
+use rand::{Rng, RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::{BTreeMap, VecDeque};
+
+const MS: Duration = Duration::from_millis(1);
+const ONE_WAY: Duration = Duration::from_millis(40);
+const SECRETS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Line {
+    loss: f64,
+    /// The share of datagrams that come twice, and that come up to 30 ms late.
+    copies: f64,
+    late: f64,
+    /// Whether each end's datagrams are dropped, and whether the stream stands still.
+    blocked: [bool; 2],
+    is_stalled: bool,
+    largest: Option<usize>,
+    /// Bytes a second from the first end, and the longest wait for them.
+    narrows: Option<(f64, Duration)>,
+}
+
+struct End {
+    courier: Courier,
+    said: Vec<u8>,
+    heard: BytesMut,
+    stream: VecDeque<(Instant, Vec<u8>)>,
+    /// The end of each write that has not come through, with its time.
+    writes: VecDeque<(usize, Instant)>,
+    streamed: usize,
+}
+
+struct World {
+    ends: [End; 2],
+    line: Line,
+    now: Instant,
+    random: ChaCha8Rng,
+    flying: BTreeMap<(Instant, u64), (usize, Vec<u8>)>,
+    free_at: Instant,
+    datagrams: u64,
+    dropped: u64,
+    /// How long each write took.
+    waits: Vec<Duration>,
+}
+
+impl World {
+    fn new(seed: u64, line: Line) -> World {
+        let now = Instant::now();
+        let ends = [0, 1].map(|me| {
+            let mut courier = Courier::new([&SECRETS[me], &SECRETS[1 - me]], 2 * ONE_WAY, now);
+            courier.set_size(1448);
+            let (said, heard, stream, writes, streamed) = Default::default();
+            End { courier, said, heard, stream, writes, streamed }
+        });
+        let (flying, datagrams, dropped, waits) = Default::default();
+        let random = ChaCha8Rng::seed_from_u64(seed);
+        let mut world =
+            World { ends, line, now, random, flying, free_at: now, datagrams, dropped, waits };
+        world.run(500);
+        world
+    }
+
+    fn write(&mut self, from: usize, length: usize) {
+        let End { courier, said, writes, .. } = &mut self.ends[from];
+        let start = said.len();
+        said.resize(start + length, 0);
+        self.random.fill_bytes(&mut said[start..]);
+        courier.push(&said[start..]);
+        writes.push_back((said.len(), self.now));
+    }
+
+    fn launch(&mut self, from: usize, datagram: &[u8]) {
+        let Line { loss, copies, late, blocked, largest, narrows, .. } = self.line;
+        self.datagrams += 1;
+        let mut leaves = self.now;
+        if let Some((rate, queue)) = narrows.filter(|_| from == 0) {
+            if self.free_at > self.now + queue {
+                return self.dropped += 1;
+            }
+            leaves =
+                self.free_at.max(self.now) + Duration::from_secs_f64(datagram.len() as f64 / rate);
+            self.free_at = leaves;
+        }
+        if blocked[from]
+            || largest.is_some_and(|it| datagram.len() > it)
+            || self.random.random_bool(loss)
+        {
+            return;
+        }
+        for copy in 0..=u64::from(self.random.random_bool(copies)) {
+            let extra = self.random.random_range(0..30) * u32::from(self.random.random_bool(late));
+            let turn = (leaves + ONE_WAY + extra * MS, 2 * self.datagrams + copy);
+            self.flying.insert(turn, (1 - from, datagram.to_vec()));
+        }
+    }
+
+    fn run(&mut self, milliseconds: u32) {
+        for _ in 0..milliseconds {
+            (0..2).for_each(|me| self.send(me));
+            self.now += MS;
+            while let Some(first) = self.flying.first_entry().filter(|it| it.key().0 <= self.now) {
+                let ((arrived, _), (to, mut datagram)) = first.remove_entry();
+                let End { courier, heard, .. } = &mut self.ends[to];
+                courier.take_datagram(&mut datagram, arrived, heard).unwrap();
+            }
+            (0..2).for_each(|me| self.read_stream(me));
+        }
+    }
+
+    /// It asks the courier only when that has said that it should.
+    fn send(&mut self, me: usize) {
+        let (now, end, mut out) = (self.now, &mut self.ends[me], Vec::new());
+        if end.courier.next_wake().is_some_and(|wake| wake <= now) {
+            end.courier.expire(now);
+        }
+        if !end.courier.has_output(now) {
+            return;
+        }
+        while let Some(size) = self.ends[me].courier.next_datagrams(now, &mut out) {
+            assert!(size <= 1448 && out.len() % size == 0);
+            out.chunks(size).for_each(|datagram| self.launch(me, datagram));
+        }
+        let bytes = self.ends[me].courier.for_stream(usize::MAX);
+        self.ends[me].streamed += bytes.len();
+        let pieces = bytes.chunks(self.random.random_range(1..20_000));
+        self.ends[1 - me].stream.extend(pieces.map(|it| (now + ONE_WAY, it.to_vec())));
+        assert!(!self.ends[me].courier.has_output(now));
+    }
+
+    fn read_stream(&mut self, me: usize) {
+        let End { courier, heard, stream, .. } = &mut self.ends[me];
+        while let Some((_, bytes)) =
+            stream.pop_front_if(|it| it.0 <= self.now && !self.line.is_stalled)
+        {
+            courier.take_streamed(&bytes, self.now, heard).unwrap();
+        }
+        let heard = heard.len();
+        while let Some((_, at)) = self.ends[1 - me].writes.pop_front_if(|it| it.0 <= heard) {
+            self.waits.push(self.now - at);
+        }
+    }
+
+    /// Both ends write up to `most` bytes every 40 ms. Gives the writes' waits, least first.
+    fn trade(&mut self, rounds: usize, most: usize) -> Vec<Duration> {
+        self.waits.clear();
+        for _ in 0..rounds {
+            for from in 0..2 {
+                let length = self.random.random_range(1..=most);
+                self.write(from, length);
+            }
+            self.run(40);
+        }
+        self.waits.sort();
+        self.waits.clone()
+    }
+
+    fn assert_all_came_within(&mut self, milliseconds: u32) {
+        self.run(milliseconds);
+        let [a, b] = &self.ends;
+        assert!(a.heard == b.said && b.heard == a.said);
+    }
+
+    fn sends_datagrams(&self) -> [bool; 2] {
+        self.ends.each_ref().map(|end| end.courier.sends_datagrams())
+    }
+}
+
+#[test]
+fn a_clean_line_has_no_parity_or_waiting_and_hardly_a_report_of_its_own() {
+    let mut world = World::new(1, Line::default());
+    let before = world.datagrams;
+    world.trade(100, 1000);
+    assert_eq!(world.datagrams - before, 200);
+    world.run(5000);
+    world.write(0, 200_000);
+    world.assert_all_came_within(40);
+    world.run(500);
+    assert!(world.ends.iter().all(|end| end.streamed == 0 && end.courier.next_wake().is_none()));
+    assert!(world.ends.iter().all(|end| end.courier.backlog() == 0 && end.courier.resent == 0));
+}
+
+#[test]
+fn with_random_loss_nearly_every_write_takes_one_way() {
+    for (loss, most) in [(0.001, 60_000), (0.01, 60_000), (0.05, 60_000), (0.01, 500), (0.05, 500)]
+    {
+        let mut world = World::new(2, Line { loss, ..Line::default() });
+        world.trade(if most > 1000 { 50 } else { 500 }, most);
+        let waits = world.trade(500, most);
+        assert_eq!(waits[waits.len() * 98 / 100], ONE_WAY, "{loss} of {most}");
+        world.assert_all_came_within(1000);
+    }
+}
+
+#[test]
+fn a_last_write_that_is_lost_is_sent_again_without_the_stream() {
+    for length in [100, 100_000] {
+        let mut world = World::new(3, Line::default());
+        world.line.blocked = [true; 2];
+        world.write(0, length);
+        world.run(1);
+        world.line = Line::default();
+        world.assert_all_came_within(300);
+        assert_eq!(world.ends[0].streamed, 0);
+    }
+}
+
+#[test]
+fn the_stream_serves_while_datagrams_are_blocked_either_way_or_too_large() {
+    let lines = [[true, true], [true, false], [false, true]]
+        .map(|blocked| Line { blocked, ..Line::default() });
+    for line in lines.into_iter().chain([Line { largest: Some(1000), ..Line::default() }]) {
+        let mut world = World::new(4, Line::default());
+        world.line = line;
+        assert!(world.trade(25, 30_000).last().unwrap() < &(600 * MS), "{line:?}");
+        assert_eq!(world.trade(300, 60_000).last(), Some(&ONE_WAY), "{line:?}");
+        assert!(world.ends.iter().all(|end| end.courier.backlog() < 4 * REPORT_EVERY));
+        world.line = Line::default();
+        world.trade(100, 1000);
+        assert_eq!(world.sends_datagrams(), [true; 2]);
+        world.assert_all_came_within(40);
+    }
+}
+
+/// The stream is what finds a link dead, and after a cut it may be silent for long.
+#[test]
+fn in_a_cut_the_stream_is_tried_and_after_it_datagrams_do_not_wait_for_that() {
+    let mut world = World::new(5, Line::default());
+    world.line = Line { blocked: [true; 2], is_stalled: true, ..Line::default() };
+    world.trade(10, 20_000);
+    assert!(world.ends.iter().all(|end| end.streamed > 0));
+    world.trade(28, 20_000);
+    world.line.blocked = [false; 2];
+    world.assert_all_came_within(700);
+}
+
+#[test]
+fn a_sender_fills_a_narrow_line_and_yields_to_it() {
+    for (queue, most_dropped) in [(80, 0.02), (20, 0.08)] {
+        let narrows = Some((1e6, queue * MS));
+        let mut world = World::new(6, Line { narrows, ..Line::default() });
+        world.write(0, 16 << 20);
+        world.run(4000);
+        let counts = |it: &World| [it.ends[1].heard.len() as u64, it.datagrams, it.dropped];
+        let before = counts(&world);
+        world.run(10_000);
+        let [heard, sent, dropped] = [0, 1, 2].map(|at| (counts(&world)[at] - before[at]) as f64);
+        assert!(heard > 7e6 && dropped / sent < most_dropped, "{queue}: {heard} {dropped} {sent}");
+        assert_eq!(world.ends[0].streamed, 0);
+    }
+}
+
+#[test]
+fn a_line_that_loses_a_third_is_left_to_the_stream() {
+    let mut world = World::new(7, Line::default());
+    world.line.loss = 0.33;
+    world.trade(100, 60_000);
+    let before = world.datagrams;
+    world.trade(500, 60_000);
+    assert!(world.datagrams - before < 2000, "{}", world.datagrams - before);
+    world.assert_all_came_within(2000);
+}
+
+#[test]
+fn a_silent_end_is_sent_no_more_than_it_may_hold() {
+    for length in [1, 100_000] {
+        let mut world =
+            World::new(8, Line { blocked: [true; 2], is_stalled: true, ..Line::default() });
+        for _ in 0..if length == 1 { 9000 } else { 100 } {
+            world.write(0, length);
+            world.run(1);
+        }
+        assert!(world.ends[0].streamed < world.ends[0].said.len().max(9000 * 5 - 1000));
+        world.line.is_stalled = false;
+        world.assert_all_came_within(500);
+    }
+}
+
+fn lines() -> impl Strategy<Value = Line> {
+    let share = || prop_oneof![Just(0.0), 0.0..0.1, 0.0..0.6];
+    let rarely = || proptest::bool::weighted(0.2);
+    let narrows = proptest::option::weighted(0.2, (1e5..1e7, (1..200u32).prop_map(|it| it * MS)));
+    let largest = proptest::option::weighted(0.1, 100..1448usize);
+    ([share(), share(), share()], [rarely(), rarely()], rarely(), largest, narrows).prop_map(
+        |([loss, copies, late], blocked, is_stalled, largest, narrows)| Line {
+            loss,
+            copies,
+            late,
+            blocked,
+            is_stalled,
+            largest,
+            narrows,
+        },
+    )
+}
+
+/// What the holder of the other end's secret may say. Small numbers are the likeliest to be believed.
+fn headers() -> impl Strategy<Value = (Header, usize)> {
+    let number = || prop_oneof![8 => 0..6u64, 1 => 0..200u64, 1 => any::<u64>()];
+    let small = || prop_oneof![8 => 0..4u8, 1 => any::<u8>()];
+    let report =
+        (number(), number(), number(), any::<u32>()).prop_map(|(next, newest, less, held_us)| {
+            Report { next: next / 3, newest, count: newest.saturating_sub(less), held_us }
+        });
+    let lack =
+        (number(), number(), any::<u128>(), 0..128u32).prop_map(|(start, end, held, shift)| {
+            wire::Lack { parcels: start..end, held: held >> shift }
+        });
+    let length = prop_oneof![Just(1201), Just(1202), any::<u16>()];
+    let piece = (number(), length, small(), small(), small()).prop_map(
+        |(parcel, length, originals, parity, index)| {
+            let layout = Layout { length, originals, parity };
+            (Body::Piece { parcel, layout, index }, if originals > 0 { layout.size() } else { 0 })
+        },
+    );
+    let body = prop_oneof![
+        piece,
+        proptest::collection::vec(lack, 0..4).prop_map(|it| (Body::Lacks(it), 0))
+    ];
+    (report, any::<bool>(), body)
+        .prop_map(|(report, urges, (body, size))| (Header { report, urges, body }, size))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(48, |it| it.parse().unwrap())))]
+
+    #[test]
+    fn whatever_the_line_does_every_byte_comes_once_and_in_order(
+        seed: u64,
+        spells in proptest::collection::vec((lines(), 1..30usize, prop_oneof![1..300usize, 1..150_000usize], 600..=1448usize), 1..6),
+    ) {
+        let mut world = World::new(seed, Line::default());
+        for (line, rounds, most, size) in spells {
+            world.line = line;
+            world.ends.iter_mut().for_each(|end| end.courier.set_size(size));
+            world.trade(rounds, most);
+        }
+        world.line.is_stalled = false;
+        world.line.narrows = None;
+        for _ in 0..100 {
+            world.run(if world.ends.iter().all(|end| end.writes.is_empty()) { 0 } else { 1000 });
+        }
+        world.assert_all_came_within(0);
+    }
+
+    #[test]
+    fn nothing_that_the_other_end_says_makes_this_one_panic(
+        said in proptest::collection::vec((headers(), proptest::collection::vec(0..4u8, 0..6), any::<Vec<u8>>()), 1..200),
+    ) {
+        let (mut now, mut out, mut heard) = (Instant::now(), Vec::new(), BytesMut::new());
+        let mut courier = Courier::new([&SECRETS[0], &SECRETS[1]], 2 * ONE_WAY, now);
+        let mut liar = Encrypter::new(&SECRETS[1]);
+        for ((header, size), streamed, noise) in said {
+            now += 20 * MS;
+            courier.push(&noise.repeat(40));
+            courier.expire(now);
+            while courier.next_datagrams(now, &mut out).is_some() {}
+            courier.for_stream(usize::MAX);
+            liar.put(&mut out, |out| {
+                wire::put(&header, out);
+                out.resize(out.len() + size, 7);
+            });
+            let _ = courier.take_datagram(&mut std::mem::take(&mut out), now, &mut heard);
+            liar.put(&mut out, |out| out.extend(&noise));
+            let _ = courier.take_datagram(&mut out, now, &mut heard);
+            let _ = courier.take_streamed(&streamed, now, &mut heard).and_then(|()| courier.take_streamed(&noise, now, &mut heard));
+            courier.streamed.clear();
+        }
+    }
+}
+
+#[test]
+fn an_end_that_runs_too_far_ahead_is_found_out() {
+    let (mut out, parcel) = (BytesMut::new(), [0; wire::MAX_PARCEL]);
+    assert!(Inbox::default().take_whole(wire::MAX_PARCELS_AHEAD, &[0], &mut out).is_err());
+    let mut inbox = Inbox::default();
+    let kept = (1..).take_while(|number| inbox.take_whole(*number, &parcel, &mut out).is_ok());
+    assert_eq!(kept.count(), wire::MAX_BYTES_AHEAD / wire::MAX_PARCEL);
+}

@@ -1,0 +1,242 @@
+//! Hands a link that is long or loses packets to a courier, which sends datagrams (journal 1080).
+//!
+//! Either end may begin, by sending [`MARK`] in place of a frame, and the other then does the same.
+//! After its mark an end's frames go through its courier, and its TLS stream carries what that gives it.
+
+use super::tcp;
+use super::udp::Udp;
+use super::{Connection, Id, Network, Role, Timer};
+use crate::admin::{Counters, LinkStatus, Transport};
+use bytes::BytesMut;
+use harbourline_courier::Courier;
+use harbourline_link::{frame, rustls, wire};
+use harbourline_types::PeerId;
+use mio::net::TcpStream;
+use mio::{Interest, Token};
+use std::collections::BTreeMap;
+use std::io;
+use std::time::{Duration, Instant};
+
+/// No frame is this long.
+pub const MARK: [u8; frame::PREFIX] = [0xff, 0xff, 0xff, 0xfe];
+/// Added to a connection's token, it makes that of its UDP socket.
+pub const UDP: usize = 1 << (usize::BITS - 2);
+/// With a shorter round trip and no losses, TCP is as quick and costs less.
+pub const FAR: Duration = Duration::from_millis(5);
+/// The packets that TCP may lose on a near link.
+const LOSSES: u64 = 8;
+/// How often a link with no courier is looked at, while it is used.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// How often the timers of a courier run while its socket is full.
+const WHILE_BLOCKED: Duration = Duration::from_millis(10);
+const SECRET_LABEL: &[u8] = b"EXPORTER-harbourline-courier";
+
+pub struct Far {
+    pub courier: Courier,
+    /// Without one, everything goes by the stream.
+    pub udp: Option<Udp>,
+    /// Whether the other end's mark has come. Its datagrams wait in the socket until then.
+    pub is_marked: bool,
+    /// Datagrams that wait for room in the socket, and the size of each.
+    unsent: Vec<u8>,
+    size: usize,
+    /// The time of its entry in [`Network::timers`].
+    wake: Option<Instant>,
+}
+
+impl Far {
+    fn new(
+        tcp: &TcpStream,
+        tls: &rustls::Connection,
+        round_trip: Duration,
+        now: Instant,
+    ) -> io::Result<Far> {
+        let secret = |context: &[u8]| {
+            tls.export_keying_material([0; 32], SECRET_LABEL, Some(context))
+                .map_err(io::Error::other)
+        };
+        let mut secrets = [&secret(b"dialler")?, &secret(b"listener")?];
+        if let rustls::Connection::Server(_) = tls {
+            secrets.reverse();
+        }
+        let udp = Udp::beside(tcp)
+            .inspect_err(|error| tracing::warn!(%error, "a link has no UDP socket"));
+        let courier = Courier::new(secrets, round_trip, now);
+        Ok(Far {
+            courier,
+            udp: udp.ok(),
+            is_marked: false,
+            unsent: Vec::new(),
+            size: 0,
+            wake: None,
+        })
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.is_marked && self.udp.as_ref().is_some_and(|udp| udp.is_readable)
+    }
+
+    /// Reads datagrams, appends what is now in order to `incoming`, and returns how much it read.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        incoming: &mut BytesMut,
+        counters: &mut Counters,
+    ) -> io::Result<usize> {
+        let Far { courier, udp: Some(udp), is_marked: true, .. } = self else { return Ok(0) };
+        udp.receive(scratch, counters, |datagram, arrived| {
+            courier.take_datagram(datagram, arrived, incoming).map_err(io::Error::other)
+        })
+    }
+
+    /// Sends datagrams until there are no more, or the socket is full.
+    pub fn flush(&mut self, counters: &mut Counters) {
+        loop {
+            if let Some(udp) = &mut self.udp {
+                self.unsent.drain(..udp.send(&self.unsent, self.size, counters));
+                if udp.is_blocked {
+                    return;
+                }
+            }
+            match self.courier.next_datagrams(Instant::now(), &mut self.unsent) {
+                Some(size) => self.size = size,
+                None => return,
+            }
+        }
+    }
+}
+
+impl Network {
+    /// Gives a link a courier if it is far or has lost packets.
+    pub(super) fn consider_courier(&mut self, id: Id) {
+        let Some(open) = self.connections.get_mut(&id) else { return };
+        if open.stream.far.is_some()
+            || open.deadline > self.now
+            || !wire::has_couriers(&open.stream.tls)
+        {
+            return;
+        }
+        open.deadline = self.now + LOOK_EVERY;
+        let info = tcp::info(&open.stream.socket.tcp);
+        if info.is_ok_and(|it| it.least_trip >= self.settings.far || it.figures.lost > LOSSES) {
+            self.begin_courier(id).unwrap_or_else(|error| self.close(id, &error));
+        }
+    }
+
+    fn begin_courier(&mut self, id: Id) -> io::Result<()> {
+        let stream = self.connections.get_mut(&id).map(|open| &mut open.stream);
+        let Some(stream) = stream.filter(|it| it.far.is_none()) else { return Ok(()) };
+        let round_trip = tcp::info(&stream.socket.tcp).map_or(FAR, |it| it.least_trip);
+        let mut far = Far::new(&stream.socket.tcp, &stream.tls, round_trip, self.now)?;
+        if let Some(udp) = &mut far.udp {
+            let interest = Interest::READABLE | Interest::WRITABLE;
+            self.registry.register(&mut udp.socket, Token(id as usize + UDP), interest)?;
+        }
+        stream.push_raw(&MARK);
+        stream.far = Some(Box::new(far));
+        self.wake_courier(id);
+        Ok(())
+    }
+
+    /// Takes the other end's mark, if that is what comes next, and says whether it did.
+    pub(super) fn take_mark(&mut self, id: Id) -> bool {
+        let is_next =
+            self.connections.get(&id).is_some_and(|Connection { stream, role, .. }| {
+                matches!(role, Role::Peer(_))
+                    && stream.incoming.starts_with(&MARK)
+                    && wire::has_couriers(&stream.tls)
+                    && !stream.far.as_ref().is_some_and(|far| far.is_marked)
+            });
+        if is_next {
+            let taken = self.begin_courier(id).and_then(|()| {
+                self.connections.get_mut(&id).map_or(Ok(()), |open| open.stream.pass_mark())
+            });
+            taken.unwrap_or_else(|error| self.close(id, &error));
+        }
+        is_next
+    }
+
+    pub(super) fn note_udp_ready(&mut self, id: Id, event: &mio::event::Event) {
+        let Some(Connection { stream, unread, .. }) = self.connections.get_mut(&id) else { return };
+        let Some(Far { udp: Some(udp), is_marked, .. }) = stream.far.as_deref_mut() else { return };
+        udp.is_readable |= event.is_readable() || event.is_error();
+        if udp.is_readable && *is_marked && !std::mem::replace(unread, true) {
+            self.unread.push_back(id);
+        }
+        if event.is_writable() && std::mem::take(&mut udp.is_blocked) {
+            self.writer(id);
+        }
+    }
+
+    /// Runs a courier's timers.
+    pub(super) fn wake_courier(&mut self, id: Id) {
+        let now = self.now;
+        let Some(stream) = self.writer(id) else { return };
+        let Some(far) = &mut stream.far else { return };
+        far.wake = None;
+        far.courier.expire(now);
+        // TCP finds out how large a packet may be, and a datagram's headers are smaller than its own.
+        if !far.courier.sends_datagrams()
+            && let Ok(info) = tcp::info(&stream.socket.tcp)
+        {
+            far.courier.set_size(info.segment);
+        }
+    }
+
+    /// After a read: has the courier send what is due, or wait for it.
+    pub(super) fn tend_courier(&mut self, id: Id) {
+        let far = self.connections.get(&id).and_then(|open| open.stream.far.as_ref());
+        match far.map(|far| far.courier.has_output(Instant::now())) {
+            Some(true) => _ = self.writer(id),
+            Some(false) => self.time_courier(id),
+            None => {}
+        }
+    }
+
+    /// Moves a courier's timer to its next wake.
+    pub(super) fn time_courier(&mut self, id: Id) {
+        let far = self.connections.get_mut(&id).and_then(|open| open.stream.far.as_mut());
+        let Some(far) = far else { return };
+        let is_blocked = far.udp.as_ref().is_some_and(|udp| udp.is_blocked);
+        let soonest = is_blocked.then(|| self.now + WHILE_BLOCKED);
+        let wake = far.courier.next_wake().map(|wake| soonest.map_or(wake, |it| it.max(wake)));
+        if let Some(old) = std::mem::replace(&mut far.wake, wake) {
+            self.timers.remove(&(old, Timer::Courier(id)));
+        }
+        self.timers.extend(wake.map(|wake| (wake, Timer::Courier(id))));
+    }
+
+    /// Writes all that the sockets take, before the process ends. The kernel goes on sending only by TCP.
+    pub fn finish(&mut self) {
+        for id in Vec::from_iter(self.connections.keys().copied()) {
+            let now = self.now;
+            if let Some(far) = self.writer(id).and_then(|stream| stream.far.as_mut()) {
+                far.courier.use_stream(now, now);
+            }
+        }
+        self.flush(Duration::MAX);
+    }
+
+    /// How each link stands.
+    pub fn paths(&self) -> BTreeMap<PeerId, LinkStatus> {
+        let path = |Connection { stream, role, .. }: &Connection| {
+            let Role::Peer(peer) = *role else { return None };
+            let (transport, figures) =
+                match stream.far.as_ref().and_then(|far| far.courier.figures()) {
+                    Some(figures) => (Transport::Udp, figures),
+                    None => (Transport::Tcp, tcp::info(&stream.socket.tcp).ok()?.figures),
+                };
+            let path = LinkStatus {
+                transport,
+                round_trip_us: figures.round_trip.as_micros() as u64,
+                window_bytes: figures.window as u64,
+                backlog_bytes: stream.backlog() as u64,
+                packets_sent: figures.sent,
+                packets_lost: figures.lost,
+                packets_resent: figures.resent,
+            };
+            Some((peer, path))
+        };
+        self.connections.values().filter_map(path).collect()
+    }
+}
