@@ -164,7 +164,9 @@ impl Courier {
 
     /// When [`Courier::expire`] must next be called, and then the two methods that give what to send.
     pub fn next_wake(&self) -> Option<Instant> {
-        self.deadline().into_iter().chain(self.report_at).min()
+        let is_waiting = self.sends_datagrams() && self.outbox.has_more();
+        let room_at = self.route.room_at().filter(|_| is_waiting);
+        [self.deadline(), self.report_at, room_at].into_iter().flatten().min()
     }
 
     /// Acts on silence, so whatever had come by `now` must have been taken.
@@ -191,12 +193,7 @@ impl Courier {
         self.must_ask
             || self.report_at.is_some_and(|at| at <= now)
             || self.unreported >= REPORT_EVERY
-            || self.outbox.has_more() && (!self.sends_datagrams() || self.has_room())
-    }
-
-    /// A window that opens bit by bit must not make small parcels.
-    fn has_room(&self) -> bool {
-        self.route.room() >= (self.route.window / 8).min(wire::MAX_PARCEL)
+            || self.outbox.has_more() && (!self.sends_datagrams() || self.route.room(now).is_some())
     }
 
     /// Takes what has come by the stream, and appends to `out` the bytes that are now in order.
@@ -312,8 +309,8 @@ impl Courier {
             return Some(self.ask(now, out));
         }
         while self.sends_datagrams()
-            && self.has_room()
-            && let Some((parcel, held)) = self.outbox.next(self.route.room())
+            && let Some(room) = self.route.room(now)
+            && let Some((parcel, held)) = self.outbox.next(room)
         {
             match self.put_parcel(parcel, held, now, out) {
                 None => self.pause(now),
@@ -376,8 +373,7 @@ impl Courier {
         if times > MAX_TIMES {
             return None;
         }
-        let flying = self.route.window - self.route.room() + indices.len() * layout.size();
-        let urges = times > 1 || flying > self.route.window / 2;
+        let urges = times > 1 || self.route.is_filling(indices.len() * layout.size());
         let size = self.put_pieces((parcel, layout), &indices, urges, now, out);
         self.outbox.get(parcel).sent =
             Some(Sent { layout, last: self.encrypter.last(), at: now, times });

@@ -1,9 +1,10 @@
 //! What a sender knows of the way to the other end: its round trip, its losses, and how much it takes.
 //!
 //! TCP takes every loss for congestion. Here a loss counts only if it comes with a queue, or is heavier
-//! than a faulty line's. The window then shrinks and grows as TCP's does.
+//! than a faulty line's. The window then shrinks and grows as Cubic's does, and for a while bursts are
+//! spread out.
 
-use crate::wire::{MAX_BYTES_AHEAD, Report};
+use crate::wire::{MAX_BYTES_AHEAD, MAX_PARCEL, Report};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -11,10 +12,14 @@ use std::time::{Duration, Instant};
 const FIRST_WINDOW: usize = 256 << 10;
 const LEAST_WINDOW: usize = 24 << 10;
 const MOST_WINDOW: usize = MAX_BYTES_AHEAD / 2;
-/// What congestion leaves of the window, as in Cubic.
+/// Cubic's constants (RFC 9438), in bytes: what congestion leaves of the window, the least that it
+/// then gains in a round trip, and the scale of its curve.
 const KEPT: f64 = 0.7;
-/// What the window gains in a round trip after congestion. From a second later it gains more, as in H-TCP.
-const STEP: f64 = 1400.0;
+const STEP: usize = 750;
+const CURVE: f64 = 0.4 * 1400.0;
+/// For this long after congestion, a window's worth takes most of a round trip to leave.
+const PACED_FOR: Duration = Duration::from_secs(10);
+const PACE: f64 = 1.25;
 /// The share of datagrams that may be lost with no queue. None may be with a queue of half the round
 /// trip, or of `LEAST_QUEUE` if that is longer.
 const TOLERATED: f64 = 0.08;
@@ -45,6 +50,22 @@ struct Lap {
     is_excused: bool,
 }
 
+/// The last time that the window shrank, and the sizes before and after.
+#[derive(Clone, Copy)]
+struct Congestion {
+    at: Instant,
+    from: usize,
+    to: usize,
+}
+
+impl Congestion {
+    fn window(self, now: Instant) -> usize {
+        let back = ((self.from - self.to) as f64 / CURVE).cbrt();
+        let seconds = now.saturating_duration_since(self.at).as_secs_f64();
+        (self.from as f64 + CURVE * (seconds - back).powi(3)) as usize
+    }
+}
+
 pub struct Route {
     pub round_trip: Duration,
     pub window: usize,
@@ -58,7 +79,9 @@ pub struct Route {
     least_trips: [Duration; 2],
     least_since: Instant,
     lap: Lap,
-    congested_at: Option<Instant>,
+    congestion: Option<Congestion>,
+    /// When all that has been sent would have left, at an even pace.
+    paced_to: Instant,
     /// Losses are heavy although the window is at its least. The caller clears this.
     pub is_hopeless: bool,
 }
@@ -76,7 +99,8 @@ impl Route {
             least_trips: [Duration::MAX; 2],
             least_since: now,
             lap: Lap::default(),
-            congested_at: None,
+            congestion: None,
+            paced_to: now,
             is_hopeless: false,
         }
     }
@@ -86,15 +110,40 @@ impl Route {
         self.losses[0].max(self.losses[1]).min(TOLERATED)
     }
 
-    /// The bytes that may leave now.
-    pub fn room(&self) -> usize {
-        self.window.saturating_sub(self.flying)
+    /// Whether `more` bytes would take over half of the window.
+    pub fn is_filling(&self, more: usize) -> bool {
+        self.flying + more > self.window / 2
+    }
+
+    /// The bytes that may leave now. A window that opens bit by bit must not make small parcels.
+    pub fn room(&self, now: Instant) -> Option<usize> {
+        let room = self.window.saturating_sub(self.flying);
+        let least = (self.window / 16).min(MAX_PARCEL);
+        match self.is_paced(now) {
+            true => (room >= least && self.paced_to <= now).then_some(least),
+            false => (room >= least).then_some(room),
+        }
+    }
+
+    /// When there will be room, if it takes no report.
+    pub fn room_at(&self) -> Option<Instant> {
+        self.room(self.paced_to).map(|_| self.paced_to)
+    }
+
+    fn is_paced(&self, now: Instant) -> bool {
+        self.congestion.is_some_and(|it| now < it.at + PACED_FOR)
     }
 
     /// Notes that `count` datagrams have left, up to the number `last`.
     pub fn note_sent(&mut self, last: u64, count: usize, size: usize, now: Instant) {
         self.bursts.push_back(Burst { first: last + 1 - count as u64, last, size, at: now });
         self.flying += count * size;
+        if self.is_paced(now) {
+            // A loop that was busy may catch up by a quarter of the window.
+            let trip = self.round_trip.div_f64(PACE);
+            let start = self.paced_to.max(now.checked_sub(trip / 4).unwrap_or(now));
+            self.paced_to = start + trip.mul_f64((count * size) as f64 / self.window as f64);
+        }
         self.lap.most_flying = self.lap.most_flying.max(self.flying);
     }
 
@@ -181,15 +230,12 @@ impl Route {
         if exceeds(TOLERATED * (1.0 - queue)) && most_flying >= LEAST_WINDOW / 2 {
             self.is_hopeless = self.window == LEAST_WINDOW && exceeds(TOLERATED);
             let kept = (KEPT * most_flying.min(self.window) as f64) as usize;
-            self.window = kept.max(self.window / 2).max(LEAST_WINDOW);
-            self.congested_at = Some(now);
+            let (from, to) = (self.window, kept.max(self.window / 2).max(LEAST_WINDOW));
+            (self.window, self.congestion) = (to, Some(Congestion { at: now, from, to }));
             return true;
         }
         let wanted = (2 * most_flying).clamp(FIRST_WINDOW, MOST_WINDOW);
-        let allowed = self.congested_at.map_or(wanted, |at| {
-            let late = now.saturating_duration_since(at).as_secs_f64() - 1.0;
-            self.window + (STEP * (1.0 + 10.0 * late.max(0.0))) as usize
-        });
+        let allowed = self.congestion.map_or(wanted, |it| it.window(now).max(self.window + STEP));
         self.window = self.window.max(wanted.min(allowed));
         false
     }
