@@ -27,8 +27,8 @@ use wire::{Body, Header, Layout, Report, Streamed, ensure};
 
 /// A report waits this long for a datagram that is going anyway.
 const REPORT_DELAY: Duration = Duration::from_millis(50);
-/// The stream takes over when a parcel has gone this often.
-const MAX_TIMES: u8 = 5;
+/// The stream takes over when a parcel has been lacking this often.
+const MAX_LACKS: u8 = 8;
 /// After datagrams have failed in spite of answers, the wait for the next try doubles between these.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LAST_PAUSE: Duration = Duration::from_secs(32);
@@ -155,7 +155,10 @@ impl Courier {
     fn deadline(&self) -> Option<Instant> {
         match self.way {
             Way::Datagrams { nudged_at } => {
-                let sent_at = self.outbox.oldest()?.sent?.at;
+                // The window can be full of datagrams whose parcels the stream has reported.
+                let held_up_since = self.route.oldest_sent().filter(|_| self.outbox.has_more());
+                let oldest = self.outbox.oldest().and_then(|it| it.sent);
+                let sent_at = oldest.map(|it| it.at).or(held_up_since)?;
                 Some(nudged_at.map_or(sent_at, |it| it.max(sent_at)) + self.patience())
             }
             Way::Stream { try_at, .. } => Some(try_at),
@@ -272,7 +275,9 @@ impl Courier {
                 index + 1 == layout.pieces()
             }
             Body::Lacks(lacks) => {
-                self.outbox.take_lacks(&lacks, report.newest);
+                if self.outbox.take_lacks(&lacks, report.newest) >= MAX_LACKS {
+                    self.pause(arrived);
+                }
                 newest > before + 1
             }
         };
@@ -308,14 +313,10 @@ impl Courier {
         if std::mem::take(&mut self.must_ask) {
             return Some(self.ask(now, out));
         }
-        while self.sends_datagrams()
-            && let Some(room) = self.route.room(now)
-            && let Some((parcel, held)) = self.outbox.next(room)
+        if let Some(room) = self.route.room(now).filter(|_| self.sends_datagrams())
+            && let Some(next) = self.outbox.next(room)
         {
-            match self.put_parcel(parcel, held, now, out) {
-                None => self.pause(now),
-                size => return size,
-            }
+            return Some(self.put_parcel(next, room, now, out));
         }
         self.report_at.take_if(|at| *at <= now)?;
         let lacks = self.inbox.lacks().take((self.size - OVERHEAD) / wire::LACK).collect();
@@ -351,34 +352,33 @@ impl Courier {
         self.size
     }
 
-    /// All of a new parcel's pieces, or an old one's originals that are not `held`. None if it is no use.
+    /// Those of a parcel's pieces that are not in `done`, as far as there is room.
     fn put_parcel(
         &mut self,
-        parcel: u64,
-        held: u128,
+        (parcel, done): (u64, u128),
+        room: usize,
         now: Instant,
         out: &mut Vec<u8>,
-    ) -> Option<usize> {
-        let outbox::Parcel { bytes, sent } = self.outbox.get(parcel);
-        let (layout, times) = match *sent {
-            Some(Sent { layout, times, .. }) => (layout, times + 1),
-            None => (Layout::new(bytes.len(), self.size - OVERHEAD, self.route.loss()), 1),
-        };
-        let lacking = (0..layout.originals).filter(|index| held >> index & 1 == 0);
-        let mut indices = Vec::from_iter(lacking);
-        // With nothing held, or only pieces of an earlier layout, it needs as much as a new one.
-        if held == 0 || indices.is_empty() {
-            indices = (0..layout.pieces()).collect();
+    ) -> usize {
+        // Behind a narrow line, parity would only make the queue longer.
+        let is_queued = self.route.is_paced(now) && self.outbox.backlog() > 2 * self.route.window;
+        let loss = if is_queued { 0.0 } else { self.route.loss() };
+        let outbox::Parcel { bytes, sent, times_lacked } = self.outbox.get(parcel);
+        let is_repair = *times_lacked > 0;
+        let cut = || Layout::new(bytes.len(), self.size - OVERHEAD, loss);
+        let layout = sent.map_or_else(cut, |sent| sent.layout);
+        let mut indices = Vec::from_iter((0..layout.pieces()).filter(|it| done >> it & 1 == 0));
+        // A parcel that was cut to fit takes its parity along.
+        let fitting = room.div_ceil(layout.size()) + usize::from(layout.parity);
+        if let Some(first_left) = indices.get(fitting) {
+            self.outbox.resume(parcel, done | ((1 << first_left) - 1));
+            indices.truncate(fitting);
         }
-        if times > MAX_TIMES {
-            return None;
-        }
-        let urges = times > 1 || self.route.is_filling(indices.len() * layout.size());
+        let urges = is_repair || self.route.is_filling(indices.len() * layout.size());
         let size = self.put_pieces((parcel, layout), &indices, urges, now, out);
-        self.outbox.get(parcel).sent =
-            Some(Sent { layout, last: self.encrypter.last(), at: now, times });
-        self.resent += if times > 1 { indices.len() as u64 } else { 0 };
-        Some(size)
+        self.outbox.get(parcel).sent = Some(Sent { layout, last: self.encrypter.last(), at: now });
+        self.resent += if is_repair { indices.len() as u64 } else { 0 };
+        size
     }
 
     /// Only the last of them urges.

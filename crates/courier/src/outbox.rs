@@ -12,12 +12,12 @@ pub struct Sent {
     /// The number of its last datagram, and when that left.
     pub last: u64,
     pub at: Instant,
-    pub times: u8,
 }
 
 pub struct Parcel {
     pub bytes: Bytes,
     pub sent: Option<Sent>,
+    pub times_lacked: u8,
 }
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ pub struct Outbox {
     parcels: VecDeque<Parcel>,
     first: u64,
     bytes: usize,
-    /// The parcels that are to go again, each with the pieces that the other end holds.
+    /// The parcels that are to go again, each with a bit for each piece that is not to. Some piece has none.
     again: BTreeMap<u64, u128>,
 }
 
@@ -70,11 +70,16 @@ impl Outbox {
             self.again.pop_first().unwrap_or_else(|| {
                 let length = self.uncut.len().min(MAX_PARCEL).min(room);
                 let bytes = self.uncut.split_to(length).freeze();
-                self.parcels.push_back(Parcel { bytes, sent: None });
+                self.parcels.push_back(Parcel { bytes, sent: None, times_lacked: 0 });
                 self.bytes += length;
                 (self.end() - 1, 0)
             })
         })
+    }
+
+    /// Keeps for later those pieces of a parcel that are not in `done`.
+    pub fn resume(&mut self, number: u64, done: u128) {
+        self.again.insert(number, done);
     }
 
     /// Drops the parcels before `next`, and says whether there were any.
@@ -93,22 +98,34 @@ impl Outbox {
         Ok(count > 0)
     }
 
-    /// Marks what is lacking to go again, but for what went after the datagram `newest`.
-    pub fn take_lacks(&mut self, lacks: &[Lack], newest: u64) {
-        let mut from = self.first;
+    /// Marks what is lacking to go again, but for what went after the datagram `newest`. Gives the
+    /// most times that any of it has been lacking.
+    pub fn take_lacks(&mut self, lacks: &[Lack], newest: u64) -> u8 {
+        let (mut from, mut most) = (self.first, 0);
         for Lack { parcels, held } in lacks {
             for number in parcels.start.max(from)..parcels.end.min(self.end()) {
-                if self.get(number).sent.is_some_and(|sent| sent.last <= newest) {
-                    self.again.insert(number, *held);
+                let Some(Sent { layout, .. }) =
+                    self.get(number).sent.filter(|it| it.last <= newest)
+                else {
+                    continue;
+                };
+                // With nothing held, or only pieces of an earlier layout, it needs as much as a new one.
+                let originals = (1 << layout.originals) - 1;
+                let done =
+                    if *held == 0 || held & originals == originals { 0 } else { held | !originals };
+                if self.again.insert(number, done).is_none() {
+                    self.get(number).times_lacked += 1;
+                    most = most.max(self.get(number).times_lacked);
                 }
             }
             from = from.max(parcels.end);
         }
+        most
     }
 
     /// Marks every parcel to go again, as if it had never gone.
     pub fn start_again(&mut self) {
-        self.parcels.iter_mut().for_each(|parcel| parcel.sent = None);
+        self.parcels.iter_mut().for_each(|it| (it.sent, it.times_lacked) = (None, 0));
         self.again = (self.first..self.end()).map(|number| (number, 0)).collect();
     }
 }

@@ -45,7 +45,9 @@ struct Lap {
     sent: u64,
     lost: u64,
     least_trip: Option<Duration>,
+    /// The most bytes that were out at once, and those that reports have reached.
     most_flying: usize,
+    landed: usize,
     /// Its datagrams left before the window last shrank.
     is_excused: bool,
 }
@@ -130,7 +132,7 @@ impl Route {
         self.room(self.paced_to).map(|_| self.paced_to)
     }
 
-    fn is_paced(&self, now: Instant) -> bool {
+    pub fn is_paced(&self, now: Instant) -> bool {
         self.congestion.is_some_and(|it| now < it.at + PACED_FOR)
     }
 
@@ -145,6 +147,11 @@ impl Route {
             self.paced_to = start + trip.mul_f64((count * size) as f64 / self.window as f64);
         }
         self.lap.most_flying = self.lap.most_flying.max(self.flying);
+    }
+
+    /// When the oldest datagram left that no report has reached.
+    pub fn oldest_sent(&self) -> Option<Instant> {
+        self.bursts.front().map(|burst| burst.at)
     }
 
     /// Gives up on the datagrams that are out.
@@ -192,7 +199,8 @@ impl Route {
     fn land(&mut self) -> Option<Instant> {
         let mut left = None;
         while let Some(burst) = self.bursts.front_mut().filter(|it| it.first <= self.newest) {
-            self.flying -= (burst.last.min(self.newest) + 1 - burst.first) as usize * burst.size;
+            let bytes = (burst.last.min(self.newest) + 1 - burst.first) as usize * burst.size;
+            (self.flying, self.lap.landed) = (self.flying - bytes, self.lap.landed + bytes);
             left = (self.newest <= burst.last).then_some(burst.at);
             burst.first = self.newest + 1;
             if burst.first > burst.last {
@@ -213,7 +221,7 @@ impl Route {
 
     /// Sets the window, and says whether it has shrunk.
     fn end_lap(&mut self, now: Instant) -> bool {
-        let Lap { sent, lost, least_trip, most_flying, is_excused, .. } = self.lap;
+        let Lap { sent, lost, least_trip, most_flying, landed, is_excused, .. } = self.lap;
         let least = self.least_trips[0].min(self.least_trips[1]);
         let queue = least_trip.map_or(0.0, |trip| {
             trip.saturating_sub(least).div_duration_f64(LEAST_QUEUE.max(least / 2)).min(1.0)
@@ -234,7 +242,7 @@ impl Route {
             (self.window, self.congestion) = (to, Some(Congestion { at: now, from, to }));
             return true;
         }
-        let wanted = (2 * most_flying).clamp(FIRST_WINDOW, MOST_WINDOW);
+        let wanted = (2 * landed).clamp(FIRST_WINDOW, MOST_WINDOW);
         let allowed = self.congestion.map_or(wanted, |it| it.window(now).max(self.window + STEP));
         self.window = self.window.max(wanted.min(allowed));
         false

@@ -197,13 +197,13 @@ fn with_random_loss_nearly_every_write_takes_one_way() {
 
 #[test]
 fn a_last_write_that_is_lost_is_sent_again_without_the_stream() {
-    for length in [100, 100_000] {
+    for (length, milliseconds) in [(100, 210), (100_000, 400)] {
         let mut world = World::new(3, Line::default());
         world.line.blocked = [true; 2];
         world.write(0, length);
         world.run(1);
         world.line = Line::default();
-        world.assert_all_came_within(300);
+        world.assert_all_came_within(milliseconds);
         assert_eq!(world.ends[0].streamed, 0);
     }
 }
@@ -254,13 +254,28 @@ fn a_sender_fills_a_narrow_line_and_yields_to_it() {
 }
 
 #[test]
+fn a_window_that_is_full_of_what_the_stream_has_reported_opens_again() {
+    let mut world = World::new(9, Line::default());
+    world.line.blocked = [true, false];
+    world.write(0, 400_000);
+    world.run(1);
+    let (mut next, End { courier, heard, .. }) = (Vec::new(), &mut world.ends[0]);
+    wire::put(&Streamed::Next(5), &mut next);
+    courier.take_streamed(&next, world.now, heard).unwrap();
+    assert!(courier.outbox.oldest().is_none() && !courier.has_output(world.now));
+    world.run(400);
+    assert!(world.ends[0].streamed > 100_000);
+}
+
+#[test]
 fn a_line_that_loses_a_third_is_left_to_the_stream() {
     let mut world = World::new(7, Line::default());
     world.line.loss = 0.33;
     world.trade(100, 60_000);
     let before = world.datagrams;
     world.trade(500, 60_000);
-    assert!(world.datagrams - before < 2000, "{}", world.datagrams - before);
+    // It would take 20,000 with no loss.
+    assert!(world.datagrams - before < 4000, "{}", world.datagrams - before);
     world.assert_all_came_within(2000);
 }
 

@@ -4,17 +4,24 @@
 use crate::Config;
 use anyhow::{Result, ensure};
 
-/// Connections that are in their handshake or on their way out.
 const HANDSHAKES: usize = 512;
 /// For the disk, the admin socket, name lookups, and the operator's and the HTTP API's own sessions.
 const OWN: usize = 128;
 /// With fewer than this for callers, a peer does not start.
 const LEAST_SHARED: usize = 64;
 
+/// The most that the network may have open of each.
+#[derive(Clone, Copy, Debug)]
+pub struct Shares {
+    /// Connections that are in their handshake or on their way out.
+    pub handshakes: usize,
+    /// A link works without one.
+    pub udp_sockets: usize,
+}
+
 /// Lowers the config's limits on connections in proportion, if they do not fit `max_files`. However
-/// large one is, the other keeps a quarter of the room, if it wants that much. Returns
-/// the limit on handshakes.
-pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<usize> {
+/// large one is, the other keeps a quarter of the room, if it wants that much.
+pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<Shares> {
     // The HTTP API may hold a session with each peer, to see which answer.
     let reserved = OWN + (2 + usize::from(config.http.is_some())) * peers;
     ensure!(
@@ -22,6 +29,8 @@ pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<
         "a peer of this network needs at least {} open files, and the limit is {max_files}",
         reserved + LEAST_SHARED
     );
+    let udp_sockets = peers.min((max_files - reserved - LEAST_SHARED) / 2);
+    let reserved = reserved + udp_sockets;
     let handshakes = HANDSHAKES.min((max_files - reserved) / 4);
     let left = (max_files - reserved - handshakes) as u128;
     let (sessions, http) = (&mut config.limits.sessions, &mut config.http_limits.connections);
@@ -40,7 +49,7 @@ pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<
             "the limit on open files allows fewer connections than configured"
         );
     }
-    Ok(handshakes)
+    Ok(Shares { handshakes, udp_sockets })
 }
 
 #[cfg(test)]
@@ -63,11 +72,13 @@ mod tests {
         for (peers, max_files) in [(8, 256), (8, 1024), (240, 1024), (240, 65_536)] {
             let mut config = Config::new("", "", "");
             config.http = "127.0.0.1:1".parse().ok();
-            let handshakes = share_out(&mut config, peers, max_files).unwrap();
+            let Shares { handshakes, udp_sockets } =
+                share_out(&mut config, peers, max_files).unwrap();
             let limits = [handshakes, config.limits.sessions, config.http_limits.connections as _];
-            assert!(limits.iter().sum::<usize>() + 3 * peers + OWN <= max_files, "{limits:?}");
+            let reserved = udp_sockets + 3 * peers + OWN;
+            assert!(limits.iter().sum::<usize>() + reserved <= max_files, "{limits:?}");
             assert!(limits.iter().all(|limit| *limit >= 16), "{limits:?}");
-            assert!(max_files < 65_536 || limits == [512, 4096, 2048]);
+            assert!(max_files < 65_536 || limits == [512, 4096, 2048] && udp_sockets == peers);
         }
         let refusal = share_out(&mut Config::new("", "", ""), 240, 512).unwrap_err();
         assert!(refusal.to_string().contains("needs at least 672 open files"), "{refusal}");

@@ -81,7 +81,7 @@ impl Driver {
         committees: Sender<Arc<Committee>>,
     ) -> Result<Driver> {
         let (peers, max_files) = (setup.genesis.peers().count(), process::raise_file_limit());
-        let max_strangers = descriptors::share_out(config, peers, max_files)?;
+        let shares = descriptors::share_out(config, peers, max_files)?;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let (handle, inbox) = Handle::new(waker.clone());
@@ -98,7 +98,8 @@ impl Driver {
             listen: config.listen_address(&setup.genesis, setup.key.public())?,
             addresses: config.addresses.clone(),
             limits: config.limits.clone(),
-            max_strangers,
+            max_strangers: shares.handshakes,
+            max_udp_sockets: shares.udp_sockets,
             may_be_twin: allow_faults,
             far: net::FAR,
         };

@@ -8,8 +8,11 @@ use axum::response::{IntoResponse, Response};
 use futures_util::future::join_all;
 use harbourline_types::Query;
 
+/// Anyone may ask, and each link's traffic is only for the operator's metrics.
 pub async fn status(call: Call) -> Result<Response> {
-    call.plain(call.app.status().await?)
+    let mut status = call.app.status().await?;
+    status.as_object_mut().map(|fields| fields.remove("paths"));
+    call.plain(status)
 }
 
 pub async fn health(call: Call) -> Result<&'static str> {

@@ -11,7 +11,7 @@ use bytes::BytesMut;
 use harbourline_courier::Courier;
 use harbourline_link::{frame, rustls, wire};
 use harbourline_types::PeerId;
-use mio::net::TcpStream;
+
 use mio::{Interest, Token};
 use std::collections::BTreeMap;
 use std::io;
@@ -46,7 +46,7 @@ pub struct Far {
 
 impl Far {
     fn new(
-        tcp: &TcpStream,
+        udp: Option<Udp>,
         tls: &rustls::Connection,
         round_trip: Duration,
         now: Instant,
@@ -59,17 +59,9 @@ impl Far {
         if let rustls::Connection::Server(_) = tls {
             secrets.reverse();
         }
-        let udp = Udp::beside(tcp)
-            .inspect_err(|error| tracing::warn!(%error, "a link has no UDP socket"));
+
         let courier = Courier::new(secrets, round_trip, now);
-        Ok(Far {
-            courier,
-            udp: udp.ok(),
-            is_marked: false,
-            unsent: Vec::new(),
-            size: 0,
-            wake: None,
-        })
+        Ok(Far { courier, udp, is_marked: false, unsent: Vec::new(), size: 0, wake: None })
     }
 
     pub fn is_readable(&self) -> bool {
@@ -124,10 +116,17 @@ impl Network {
     }
 
     fn begin_courier(&mut self, id: Id) -> io::Result<()> {
+        let fars = self.connections.values().filter_map(|open| open.stream.far.as_ref());
+        let has_file = fars.filter(|far| far.udp.is_some()).count() < self.settings.max_udp_sockets;
         let stream = self.connections.get_mut(&id).map(|open| &mut open.stream);
         let Some(stream) = stream.filter(|it| it.far.is_none()) else { return Ok(()) };
         let round_trip = tcp::info(&stream.socket.tcp).map_or(FAR, |it| it.least_trip);
-        let mut far = Far::new(&stream.socket.tcp, &stream.tls, round_trip, self.now)?;
+        let udp = match has_file {
+            true => Udp::beside(&stream.socket.tcp),
+            false => Err(io::Error::other("the limit on open files is too low")),
+        };
+        let udp = udp.inspect_err(|error| tracing::warn!(%error, "a link has no UDP socket"));
+        let mut far = Far::new(udp.ok(), &stream.tls, round_trip, self.now)?;
         if let Some(udp) = &mut far.udp {
             let interest = Interest::READABLE | Interest::WRITABLE;
             self.registry.register(&mut udp.socket, Token(id as usize + UDP), interest)?;

@@ -50,6 +50,7 @@ pub struct Settings {
     pub limits: Limits,
     /// Connections that are in their handshake or on their way out.
     pub max_strangers: usize,
+    pub max_udp_sockets: usize,
     /// Whether mates are to link with it beside another run of its key, as tests of twins need.
     pub may_be_twin: bool,
     /// The round trip from which a link gets a courier.

@@ -1,5 +1,7 @@
 //! Real sockets on loopback, with every network turned by the test's one thread.
 
+mod far;
+
 use super::*;
 use harbourline_link::{blocking::Session, frame, rustls};
 use harbourline_types::limits;
@@ -52,8 +54,9 @@ impl Host {
             addresses: BTreeMap::new(),
             limits: Limits { sessions: 2, session_buffers_mb: 4, ..Limits::default() },
             max_strangers: MAX_STRANGERS,
+            max_udp_sockets: 8,
             may_be_twin: false,
-            far: FAR,
+            far: far::ROUND_TRIP.get(),
         };
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let net = Network::new(settings, poll.registry(), waker).unwrap();

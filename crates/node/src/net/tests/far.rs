@@ -1,0 +1,156 @@
+//! Links with couriers. Loopback is near, so these hosts take any round trip for a long one.
+
+use super::*;
+use crate::admin::Transport;
+use std::cell::Cell;
+
+thread_local! {
+    /// The setting `far` of the hosts that this thread makes.
+    pub static ROUND_TRIP: Cell<Duration> = const { Cell::new(Duration::MAX) };
+}
+
+macro_rules! with_couriers {
+    ($($test:ident),* $(,)?) => {$(
+        #[test]
+        fn $test() {
+            ROUND_TRIP.set(Duration::ZERO);
+            super::$test();
+        }
+    )*};
+}
+
+with_couriers![
+    frames_of_all_sizes_arrive_in_order_by_host_name,
+    a_resting_link_is_not_read_and_loses_nothing,
+    dials_that_cross_at_any_stage_leave_one_connection_and_lose_nothing,
+    a_restarted_peer_is_dialled_again_unasked,
+    twins_are_both_heard_and_neither_pushes_the_other_out,
+    a_second_run_that_two_mates_refuse_gives_up_and_one_refusal_does_not_stop_it,
+    a_peer_that_does_not_read_loses_its_link_and_not_our_memory,
+    a_filter_is_silent_and_healing_brings_a_new_link,
+];
+
+impl Host {
+    fn sends_by(&self, transport: Transport) -> bool {
+        self.net.paths().values().map(|path| path.transport).eq([transport])
+    }
+
+    fn stream(&mut self) -> &mut Stream {
+        &mut self.net.connections.values_mut().next().unwrap().stream
+    }
+}
+
+fn on_datagrams() -> (Host, Host) {
+    ROUND_TRIP.set(Duration::ZERO);
+    let (mut a, mut b) = linked();
+    until(&mut [&mut a, &mut b], |hosts| hosts.iter().all(|it| it.sends_by(Transport::Udp)));
+    (a, b)
+}
+
+/// Both send frames of many sizes, with `midway` done among them, and each gets exactly the other's.
+fn exchange(a: &mut Host, b: &mut Host, midway: impl Fn(&mut Host)) {
+    let frames = Vec::from_iter((0..60).map(|at| vec![at as u8; at * at * 37]));
+    for (at, frame) in frames.iter().enumerate() {
+        a.send(1, frame);
+        if at == 30 {
+            midway(a);
+        }
+        b.send(0, frame);
+        a.turn();
+        b.turn();
+    }
+    until(&mut [a, b], |hosts| hosts.iter().all(|it| it.heard.len() >= frames.len()));
+    for (host, from) in [(a, 1), (b, 0)] {
+        assert!(host.heard.drain(..).eq(frames.iter().map(|it| Frame(from, it.clone()))));
+    }
+}
+
+#[test]
+fn a_near_link_keeps_to_tcp_and_shows_its_figures() {
+    ROUND_TRIP.set(FAR);
+    let (mut a, mut b) = linked();
+    assert!(a.stream().far.is_none() && b.stream().far.is_none());
+    let path = &a.net.paths()[&PeerId(1)];
+    assert!(path.round_trip_us > 0 && path.window_bytes > 0 && path.packets_sent > 0);
+}
+
+#[test]
+fn one_end_begins_in_the_midst_of_frames_and_the_other_follows() {
+    let (mut a, mut b) = linked();
+    exchange(&mut a, &mut b, |host| {
+        host.net.settings.far = Duration::ZERO;
+        host.net.connections.values_mut().for_each(|open| open.deadline = host.net.now);
+    });
+    until(&mut [&mut a, &mut b], |hosts| hosts.iter().all(|it| it.sends_by(Transport::Udp)));
+    exchange(&mut a, &mut b, |_| ());
+}
+
+#[test]
+fn when_datagrams_stop_passing_tcp_carries_on_and_nothing_is_lost() {
+    let (mut a, mut b) = on_datagrams();
+    exchange(&mut a, &mut b, |host| host.stream().far.as_mut().unwrap().udp = None);
+    assert!(a.sends_by(Transport::Tcp) && b.sends_by(Transport::Tcp));
+}
+
+#[test]
+fn a_link_works_when_no_file_is_left_for_its_udp_socket() {
+    ROUND_TRIP.set(Duration::ZERO);
+    let (mut a, mut b) = pair();
+    b.net.settings.max_udp_sockets = 0;
+    a.send(1, b"first");
+    until(&mut [&mut a, &mut b], |hosts| hosts[1].has(0, b"first"));
+    (a.heard, b.heard) = Default::default();
+    exchange(&mut a, &mut b, |_| ());
+    assert!(b.stream().far.as_ref().unwrap().udp.is_none() && a.sends_by(Transport::Tcp));
+}
+
+#[test]
+fn a_peer_of_format_6_is_sent_no_mark_whichever_dials() {
+    ROUND_TRIP.set(Duration::ZERO);
+    for old_dials in [false, true] {
+        let (mut a, mut old) = pair();
+        Arc::make_mut(&mut old.net.server).alpn_protocols.remove(0);
+        Arc::make_mut(&mut old.net.dialler).alpn_protocols.remove(0);
+        if old_dials {
+            old.send(0, b"first")
+        } else {
+            a.send(1, b"first")
+        }
+        until(&mut [&mut a, &mut old], |hosts| hosts[0].heard.len() + hosts[1].heard.len() == 3);
+        (a.heard, old.heard) = Default::default();
+        exchange(&mut a, &mut old, |_| ());
+        assert!(a.stream().far.is_none());
+    }
+}
+
+#[test]
+fn what_a_stopping_peer_says_last_arrives_although_its_datagrams_do_not() {
+    let (mut a, mut b) = on_datagrams();
+    a.stream().far.as_mut().unwrap().udp = None;
+    a.send(1, b"last");
+    a.net.finish();
+    drop(a);
+    until(&mut [&mut b], |hosts| hosts[0].heard.contains(&Down(0)));
+    assert!(b.has(0, b"last"));
+}
+
+#[test]
+fn a_strangers_datagrams_to_the_port_are_never_read() {
+    let (mut a, mut b) = on_datagrams();
+    until(&mut [&mut a, &mut b], |hosts| {
+        hosts.iter().all(|it| it.net.paths().values().all(|it| it.backlog_bytes == 0))
+    });
+    let (stranger, read) =
+        (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), b.net.counters.bytes_read);
+    stranger.send_to(&[0; 30_000], b.address()).unwrap();
+    a.send(1, b"after");
+    until(&mut [&mut a, &mut b], |hosts| hosts[1].has(0, b"after"));
+    assert!(b.net.counters.bytes_read < read + 30_000);
+}
+
+#[test]
+fn a_second_mark_closes_the_link() {
+    let (mut a, mut b) = on_datagrams();
+    a.net.writer(a.net.last_id).unwrap().push_raw(&crate::net::far::MARK);
+    until(&mut [&mut a, &mut b], |hosts| hosts[1].heard.contains(&Down(0)));
+}
