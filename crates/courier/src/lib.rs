@@ -26,7 +26,7 @@ pub use wire::Broken;
 use wire::{Body, Header, Layout, Report, Streamed, ensure};
 
 /// A report waits this long for a datagram that is going anyway.
-const REPORT_DELAY: Duration = Duration::from_millis(50);
+const REPORT_DELAY: Duration = Duration::from_millis(100);
 /// The stream takes over when a parcel has been lacking this often.
 const MAX_LACKS: u8 = 8;
 /// After datagrams have failed in spite of answers, the wait for the next try doubles between these.
@@ -266,6 +266,8 @@ impl Courier {
         if newest > before {
             self.heard_at = arrived;
         }
+        // The other end now has a socket, which it may not have had at the last try.
+        self.must_ask |= before == 0;
         self.take_report(&report, arrived)?;
         // Nothing more of what came before is on its way, so what it lacks is lost.
         let is_at_end = match body {

@@ -97,7 +97,8 @@ impl Route {
             bursts: VecDeque::new(),
             newest: 0,
             lost: 0,
-            losses: [0.0; 2],
+            // It is here because TCP has lost a packet.
+            losses: SPANS.map(f64::recip),
             least_trips: [Duration::MAX; 2],
             least_since: now,
             lap: Lap::default(),

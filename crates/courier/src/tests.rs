@@ -172,6 +172,7 @@ impl World {
 #[test]
 fn a_clean_line_has_no_parity_or_waiting_and_hardly_a_report_of_its_own() {
     let mut world = World::new(1, Line::default());
+    world.trade(300, 60_000);
     let before = world.datagrams;
     world.trade(100, 1000);
     assert_eq!(world.datagrams - before, 200);
@@ -197,7 +198,7 @@ fn with_random_loss_nearly_every_write_takes_one_way() {
 
 #[test]
 fn a_last_write_that_is_lost_is_sent_again_without_the_stream() {
-    for (length, milliseconds) in [(100, 210), (100_000, 400)] {
+    for (length, milliseconds) in [(100, 260), (100_000, 450)] {
         let mut world = World::new(3, Line::default());
         world.line.blocked = [true; 2];
         world.write(0, length);

@@ -101,7 +101,7 @@ impl Driver {
             max_strangers: shares.handshakes,
             max_udp_sockets: shares.udp_sockets,
             may_be_twin: allow_faults,
-            far: net::FAR,
+            wants_couriers: false,
         };
         let listen = settings.listen;
         let net = Network::new(settings, poll.registry(), waker);

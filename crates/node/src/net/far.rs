@@ -1,11 +1,12 @@
-//! Hands a link that is long or loses packets to a courier, which sends datagrams (journal 1080).
+//! Hands a link that loses packets to a courier, which sends datagrams. On one that loses none, TCP is as
+//! quick and takes less processor time (journal 1080).
 //!
 //! Either end may begin, by sending [`MARK`] in place of a frame, and the other then does the same.
 //! After its mark an end's frames go through its courier, and its TLS stream carries what that gives it.
 
 use super::tcp;
 use super::udp::Udp;
-use super::{Connection, Id, Network, Role, Timer};
+use super::{Connection, Id, Network, Role, Stream, Timer};
 use crate::admin::{Counters, LinkStatus, Transport};
 use bytes::BytesMut;
 use harbourline_courier::Courier;
@@ -21,12 +22,11 @@ use std::time::{Duration, Instant};
 pub const MARK: [u8; frame::PREFIX] = [0xff, 0xff, 0xff, 0xfe];
 /// Added to a connection's token, it makes that of its UDP socket.
 pub const UDP: usize = 1 << (usize::BITS - 2);
-/// With a shorter round trip and no losses, TCP is as quick and costs less.
-pub const FAR: Duration = Duration::from_millis(5);
-/// The packets that TCP may lose on a near link.
-const LOSSES: u64 = 8;
+/// With a shorter round trip, TCP makes light of a few losses.
+const NEAR: Duration = Duration::from_millis(5);
+const NEAR_LOSSES: u64 = 8;
 /// How often a link with no courier is looked at, while it is used.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(40);
 /// How often the timers of a courier run while its socket is full.
 const WHILE_BLOCKED: Duration = Duration::from_millis(10);
 const SECRET_LABEL: &[u8] = b"EXPORTER-harbourline-courier";
@@ -99,18 +99,19 @@ impl Far {
 }
 
 impl Network {
-    /// Gives a link a courier if it is far or has lost packets.
+    /// Gives a link a courier if TCP has lost packets on it.
     pub(super) fn consider_courier(&mut self, id: Id) {
         let Some(open) = self.connections.get_mut(&id) else { return };
-        if open.stream.far.is_some()
-            || open.deadline > self.now
-            || !wire::has_couriers(&open.stream.tls)
-        {
+        let Stream { far, tls, socket, .. } = &open.stream;
+        if far.is_some() || open.deadline > self.now || !wire::has_couriers(tls) {
             return;
         }
-        open.deadline = self.now + LOOK_EVERY;
-        let info = tcp::info(&open.stream.socket.tcp);
-        if info.is_ok_and(|it| it.least_trip >= self.settings.far || it.figures.lost > LOSSES) {
+        let Ok(tcp::Info { figures, least_trip, .. }) = tcp::info(&socket.tcp) else { return };
+        let has_lost = figures.lost > if least_trip < NEAR { NEAR_LOSSES } else { 0 };
+        // A packet that was sent again for nothing counts as lost until the other end says so.
+        let is_sure = std::mem::replace(&mut open.has_lost, has_lost) && has_lost;
+        open.deadline = self.now + LOOK_EVERY + figures.round_trip * u32::from(has_lost);
+        if is_sure || self.settings.wants_couriers {
             self.begin_courier(id).unwrap_or_else(|error| self.close(id, &error));
         }
     }
@@ -120,7 +121,7 @@ impl Network {
         let has_file = fars.filter(|far| far.udp.is_some()).count() < self.settings.max_udp_sockets;
         let stream = self.connections.get_mut(&id).map(|open| &mut open.stream);
         let Some(stream) = stream.filter(|it| it.far.is_none()) else { return Ok(()) };
-        let round_trip = tcp::info(&stream.socket.tcp).map_or(FAR, |it| it.least_trip);
+        let round_trip = tcp::info(&stream.socket.tcp).map_or(NEAR, |it| it.least_trip);
         let udp = match has_file {
             true => Udp::beside(&stream.socket.tcp),
             false => Err(io::Error::other("the limit on open files is too low")),

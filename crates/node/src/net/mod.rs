@@ -16,7 +16,7 @@ mod writing;
 
 use crate::Limits;
 use crate::admin::{Counters, Filter};
-pub use far::FAR;
+
 use harbourline_link::{
     rustls::{ClientConfig, ServerConfig},
     tls,
@@ -53,8 +53,8 @@ pub struct Settings {
     pub max_udp_sockets: usize,
     /// Whether mates are to link with it beside another run of its key, as tests of twins need.
     pub may_be_twin: bool,
-    /// The round trip from which a link gets a courier.
-    pub far: Duration,
+    /// Whether links get couriers before they have lost a packet, as tests need.
+    pub wants_couriers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +79,8 @@ struct Connection {
     /// Whether it is in [`Network::unread`] or [`Network::unwritten`].
     unread: bool,
     unwritten: bool,
+    /// Whether TCP seemed to have lost a packet, at the last look.
+    has_lost: bool,
     /// Whether its end is waiting behind what it sent.
     ending: bool,
 }
@@ -236,8 +238,9 @@ impl Network {
         let (id, deadline) = (self.last_id, self.now + time);
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut stream.socket.tcp, Token(id as usize), interest)?;
-        let (unread, unwritten, ending) = Default::default();
-        let connection = Connection { stream, role, source, deadline, unread, unwritten, ending };
+        let (unread, unwritten, has_lost, ending) = Default::default();
+        let connection =
+            Connection { stream, role, source, deadline, unread, unwritten, has_lost, ending };
         self.connections.insert(id, connection);
         self.timers.insert((deadline, Timer::Deadline(id)));
         Ok(id)

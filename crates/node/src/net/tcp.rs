@@ -30,6 +30,9 @@ pub fn dial(address: SocketAddr) -> io::Result<mio::net::TcpStream> {
     }
 }
 
+/// Those of IPv6 and UDP.
+const HEADERS: usize = 48;
+
 /// What the kernel knows of a connection.
 pub struct Info {
     pub figures: Figures,
@@ -59,6 +62,12 @@ pub fn info(socket: &mio::net::TcpStream) -> io::Result<Info> {
         sent: info.tcpi_segs_out.into(),
         lost: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).into(),
         resent: info.tcpi_total_retrans.into(),
+    };
+    // Linux keeps a segment to half of the other end's window, which only a huge one reaches.
+    let segment = if segment < 16 << 10 {
+        segment
+    } else {
+        segment.max((info.tcpi_pmtu as usize).saturating_sub(HEADERS))
     };
     Ok(Info { figures, least_trip: micros(info.tcpi_min_rtt.min(info.tcpi_rtt)), segment })
 }

@@ -56,7 +56,7 @@ impl Host {
             max_strangers: MAX_STRANGERS,
             max_udp_sockets: 8,
             may_be_twin: false,
-            far: far::ROUND_TRIP.get(),
+            wants_couriers: far::WANTS_COURIERS.get(),
         };
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let net = Network::new(settings, poll.registry(), waker).unwrap();

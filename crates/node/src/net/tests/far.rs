@@ -1,19 +1,19 @@
-//! Links with couriers. Loopback is near, so these hosts take any round trip for a long one.
+//! Links with couriers. Loopback loses nothing, so these hosts do not wait for a loss.
 
 use super::*;
 use crate::admin::Transport;
 use std::cell::Cell;
 
 thread_local! {
-    /// The setting `far` of the hosts that this thread makes.
-    pub static ROUND_TRIP: Cell<Duration> = const { Cell::new(Duration::MAX) };
+    /// For the hosts that this thread makes.
+ pub static WANTS_COURIERS: Cell<bool> = const { Cell::new(false) };
 }
 
 macro_rules! with_couriers {
     ($($test:ident),* $(,)?) => {$(
         #[test]
         fn $test() {
-            ROUND_TRIP.set(Duration::ZERO);
+            WANTS_COURIERS.set(true);
             super::$test();
         }
     )*};
@@ -41,7 +41,7 @@ impl Host {
 }
 
 fn on_datagrams() -> (Host, Host) {
-    ROUND_TRIP.set(Duration::ZERO);
+    WANTS_COURIERS.set(true);
     let (mut a, mut b) = linked();
     until(&mut [&mut a, &mut b], |hosts| hosts.iter().all(|it| it.sends_by(Transport::Udp)));
     (a, b)
@@ -66,9 +66,9 @@ fn exchange(a: &mut Host, b: &mut Host, midway: impl Fn(&mut Host)) {
 }
 
 #[test]
-fn a_near_link_keeps_to_tcp_and_shows_its_figures() {
-    ROUND_TRIP.set(FAR);
+fn a_link_that_loses_nothing_keeps_to_tcp_and_shows_its_figures() {
     let (mut a, mut b) = linked();
+    exchange(&mut a, &mut b, |_| ());
     assert!(a.stream().far.is_none() && b.stream().far.is_none());
     let path = &a.net.paths()[&PeerId(1)];
     assert!(path.round_trip_us > 0 && path.window_bytes > 0 && path.packets_sent > 0);
@@ -78,7 +78,7 @@ fn a_near_link_keeps_to_tcp_and_shows_its_figures() {
 fn one_end_begins_in_the_midst_of_frames_and_the_other_follows() {
     let (mut a, mut b) = linked();
     exchange(&mut a, &mut b, |host| {
-        host.net.settings.far = Duration::ZERO;
+        host.net.settings.wants_couriers = true;
         host.net.connections.values_mut().for_each(|open| open.deadline = host.net.now);
     });
     until(&mut [&mut a, &mut b], |hosts| hosts.iter().all(|it| it.sends_by(Transport::Udp)));
@@ -94,7 +94,7 @@ fn when_datagrams_stop_passing_tcp_carries_on_and_nothing_is_lost() {
 
 #[test]
 fn a_link_works_when_no_file_is_left_for_its_udp_socket() {
-    ROUND_TRIP.set(Duration::ZERO);
+    WANTS_COURIERS.set(true);
     let (mut a, mut b) = pair();
     b.net.settings.max_udp_sockets = 0;
     a.send(1, b"first");
@@ -106,7 +106,7 @@ fn a_link_works_when_no_file_is_left_for_its_udp_socket() {
 
 #[test]
 fn a_peer_of_format_6_is_sent_no_mark_whichever_dials() {
-    ROUND_TRIP.set(Duration::ZERO);
+    WANTS_COURIERS.set(true);
     for old_dials in [false, true] {
         let (mut a, mut old) = pair();
         Arc::make_mut(&mut old.net.server).alpn_protocols.remove(0);
