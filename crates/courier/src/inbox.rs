@@ -4,6 +4,11 @@ use crate::wire::{Broken, Lack, Layout, MAX_BYTES_AHEAD, MAX_PARCELS_AHEAD, ensu
 use bytes::BytesMut;
 use std::collections::BTreeMap;
 
+/// Restoring pieces from parity takes as long however small they are, so each time must be paid for with
+/// this many bytes. A link that loses a tenth earns that twice over. It may save up for `SAVED` times.
+const RESTORING: usize = 4 << 10;
+const SAVED: usize = 32;
+
 enum Parcel {
     Part { layout: Layout, held: u128, pieces: Vec<(u8, Vec<u8>)> },
     Whole(Vec<u8>),
@@ -25,6 +30,8 @@ pub struct Inbox {
     pub next: u64,
     ahead: BTreeMap<u64, Parcel>,
     bytes: usize,
+    /// The bytes still to be paid for restoring.
+    owed: usize,
 }
 
 impl Inbox {
@@ -43,8 +50,10 @@ impl Inbox {
         if layout.originals == 1 {
             return self.take_whole(number, &piece[..layout.length.into()], out);
         }
+
+        self.owed = self.owed.saturating_sub(piece.len());
         // A parcel is cut anew when datagrams start again, and pieces of two layouts do not mix.
-        let (held, mut pieces) = match self.remove(number) {
+        let (mut held, mut pieces) = match self.remove(number) {
             Some(Parcel::Part { layout: old, held, pieces }) if old == layout => (held, pieces),
             Some(whole @ Parcel::Whole(_)) => return self.keep(number, whole),
             _ if number < self.next => return Ok(()),
@@ -52,10 +61,19 @@ impl Inbox {
         };
         if held >> index & 1 == 0 {
             pieces.push((index, piece.to_vec()));
+            held |= 1 << index;
+        }
+        if pieces.len() == layout.originals.into() && held >> layout.originals != 0 {
+            if self.owed < SAVED * RESTORING {
+                self.owed += RESTORING;
+            } else {
+                pieces.retain(|(index, _)| *index < layout.originals);
+                held &= (1 << layout.originals) - 1;
+            }
         }
         match pieces.len() == layout.originals.into() {
             true => self.take_whole(number, &layout.join(&pieces), out),
-            false => self.keep(number, Parcel::Part { layout, held: held | 1 << index, pieces }),
+            false => self.keep(number, Parcel::Part { layout, held, pieces }),
         }
     }
 

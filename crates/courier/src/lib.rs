@@ -34,6 +34,11 @@ const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LAST_PAUSE: Duration = Duration::from_secs(32);
 /// Parcels that come by the stream are reported on it after this many bytes. Each counts for a hundredth at least.
 const REPORT_EVERY: usize = 128 << 10;
+/// The stream is used at least this often while datagrams are, or a firewall would forget it.
+const KEEP_ALIVE: Duration = Duration::from_secs(60);
+/// However slow the other end has made the round trip look, the stream soon finds out whether it is there.
+const MOST_PATIENCE: Duration = Duration::from_secs(2);
+const MOST_JUNK: usize = 1024;
 const OVERHEAD: usize = cipher::OVERHEAD + wire::HEADER;
 /// The sizes between which a datagram's limit is kept.
 const SIZES: (usize, usize) = (parity::LEAST_ROOM + OVERHEAD, wire::MAX_PARCEL + OVERHEAD);
@@ -77,6 +82,9 @@ pub struct Courier {
     /// The start of a message from the stream, and what has come on it since the last report there.
     streamed: BytesMut,
     unreported: usize,
+    kept_alive_at: Instant,
+    /// The datagrams that were forged or copies, less those that have since been sound.
+    junk: usize,
     pause: Duration,
     paused_at: Instant,
     resent: u64,
@@ -98,6 +106,8 @@ impl Courier {
             heard_at: now,
             streamed: BytesMut::new(),
             unreported: 0,
+            kept_alive_at: now,
+            junk: 0,
             pause: FIRST_PAUSE,
             paused_at: now,
             resent: 0,
@@ -149,7 +159,7 @@ impl Courier {
 
     /// How long a report may take.
     fn patience(&self) -> Duration {
-        self.route.round_trip * 5 / 4 + REPORT_DELAY + Duration::from_millis(10)
+        MOST_PATIENCE.min(self.route.round_trip * 5 / 4 + REPORT_DELAY + Duration::from_millis(10))
     }
 
     fn deadline(&self) -> Option<Instant> {
@@ -189,6 +199,13 @@ impl Courier {
             };
             self.must_ask = true;
         }
+    }
+
+    /// Whether, since this last said so, far more datagrams have been junk than sound.
+    pub fn is_flooded(&mut self) -> bool {
+        let is_flooded = self.junk > MOST_JUNK;
+        self.junk = if is_flooded { 0 } else { self.junk };
+        is_flooded
     }
 
     /// Whether there is something to send at once.
@@ -259,7 +276,14 @@ impl Courier {
         out: &mut BytesMut,
     ) -> Result<(), Broken> {
         let before = self.decrypter.tally().0;
-        let Some(text) = self.decrypter.take(datagram) else { return Ok(()) };
+        let Some(text) = self.decrypter.take(datagram) else {
+            self.junk += 1;
+            return Ok(());
+        };
+        self.junk = self.junk.saturating_sub(1);
+        if arrived > self.kept_alive_at + KEEP_ALIVE {
+            (self.unreported, self.kept_alive_at) = (REPORT_EVERY, arrived);
+        }
         let (Header { report, urges, body }, rest) =
             postcard::take_from_bytes(text).map_err(|_| Broken("a datagram's header"))?;
         let newest = self.decrypter.tally().0;

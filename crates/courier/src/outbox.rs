@@ -29,6 +29,8 @@ pub struct Outbox {
     bytes: usize,
     /// The parcels that are to go again, each with a bit for each piece that is not to. Some piece has none.
     again: BTreeMap<u64, u128>,
+    /// The newest datagram at the last lacks. Lacks with no newer one say nothing new.
+    lacked_at: u64,
 }
 
 impl Outbox {
@@ -101,6 +103,10 @@ impl Outbox {
     /// Marks what is lacking to go again, but for what went after the datagram `newest`. Gives the
     /// most times that any of it has been lacking.
     pub fn take_lacks(&mut self, lacks: &[Lack], newest: u64) -> u8 {
+        if newest <= self.lacked_at {
+            return 0;
+        }
+        self.lacked_at = newest;
         let (mut from, mut most) = (self.first, 0);
         for Lack { parcels, held } in lacks {
             for number in parcels.start.max(from)..parcels.end.min(self.end()) {

@@ -32,7 +32,7 @@ impl Layout {
     pub fn check(self, index: u8, size: usize) -> Result<(), Broken> {
         let pieces = usize::from(self.originals) + usize::from(self.parity);
         let is_sound = (1..=MAX_PARCEL).contains(&self.length.into())
-            && self.originals > 0
+            && (1..MAX_PIECES).contains(&self.originals.into())
             && (self.originals == 1 || self.size() >= LEAST_ROOM / 2)
             && self.parity <= MAX_PARITY
             && pieces <= MAX_PIECES;

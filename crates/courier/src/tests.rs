@@ -389,6 +389,34 @@ proptest! {
 }
 
 #[test]
+fn parity_is_used_only_as_often_as_bytes_pay_for_it_and_the_originals_still_serve() {
+    let layout = Layout { length: 600, originals: 2, parity: 1 };
+    let (pieces, mut inbox, mut out) =
+        (layout.cut(&[7; 600], true), Inbox::default(), BytesMut::new());
+    let mut restored = 0;
+    for parcel in 0..1000 {
+        for index in [2, 0, 1] {
+            restored += u32::from(inbox.next > parcel);
+            inbox
+                .take_piece(
+                    (parcel, layout, index),
+                    &pieces[300 * index as usize..][..300],
+                    &mut out,
+                )
+                .unwrap();
+        }
+    }
+    assert!((32..260).contains(&restored) && out == vec![7; 600_000], "{restored}");
+}
+
+#[test]
+fn the_stream_is_kept_alive() {
+    let mut world = World::new(10, Line::default());
+    world.trade(1600, 10);
+    assert!(world.ends.iter().all(|end| (1..10).contains(&end.streamed)));
+}
+
+#[test]
 fn an_end_that_runs_too_far_ahead_is_found_out() {
     let (mut out, parcel) = (BytesMut::new(), [0; wire::MAX_PARCEL]);
     assert!(Inbox::default().take_whole(wire::MAX_PARCELS_AHEAD, &[0], &mut out).is_err());

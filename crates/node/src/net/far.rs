@@ -29,12 +29,16 @@ const NEAR_LOSSES: u64 = 8;
 const LOOK_EVERY: Duration = Duration::from_millis(40);
 /// How often the timers of a courier run while its socket is full.
 const WHILE_BLOCKED: Duration = Duration::from_millis(10);
+/// How long a link goes without a UDP socket that could not be opened, or was flooded.
+const REOPEN_AFTER: Duration = Duration::from_secs(60);
 const SECRET_LABEL: &[u8] = b"EXPORTER-harbourline-courier";
 
 pub struct Far {
     pub courier: Courier,
     /// Without one, everything goes by the stream.
     pub udp: Option<Udp>,
+    /// When a socket may next be opened.
+    open_at: Instant,
     /// Whether the other end's mark has come. Its datagrams wait in the socket until then.
     pub is_marked: bool,
     /// Datagrams that wait for room in the socket, and the size of each.
@@ -45,12 +49,7 @@ pub struct Far {
 }
 
 impl Far {
-    fn new(
-        udp: Option<Udp>,
-        tls: &rustls::Connection,
-        round_trip: Duration,
-        now: Instant,
-    ) -> io::Result<Far> {
+    fn new(tls: &rustls::Connection, round_trip: Duration, now: Instant) -> io::Result<Far> {
         let secret = |context: &[u8]| {
             tls.export_keying_material([0; 32], SECRET_LABEL, Some(context))
                 .map_err(io::Error::other)
@@ -61,7 +60,15 @@ impl Far {
         }
 
         let courier = Courier::new(secrets, round_trip, now);
-        Ok(Far { courier, udp, is_marked: false, unsent: Vec::new(), size: 0, wake: None })
+        Ok(Far {
+            courier,
+            udp: None,
+            open_at: now,
+            is_marked: false,
+            unsent: Vec::new(),
+            size: 0,
+            wake: None,
+        })
     }
 
     pub fn is_readable(&self) -> bool {
@@ -76,9 +83,17 @@ impl Far {
         counters: &mut Counters,
     ) -> io::Result<usize> {
         let Far { courier, udp: Some(udp), is_marked: true, .. } = self else { return Ok(0) };
-        udp.receive(scratch, counters, |datagram, arrived| {
+        let length = udp.receive(scratch, counters, |datagram, arrived| {
             courier.take_datagram(datagram, arrived, incoming).map_err(io::Error::other)
-        })
+        })?;
+        // Someone forges the other end's address. The kernel drops that for less than we can.
+        if courier.is_flooded() {
+            tracing::warn!(
+                "a link's UDP socket is flooded with forgeries, and is closed for a while"
+            );
+            (self.udp, self.open_at) = (None, Instant::now() + REOPEN_AFTER);
+        }
+        Ok(length)
     }
 
     /// Sends datagrams until there are no more, or the socket is full.
@@ -117,25 +132,25 @@ impl Network {
     }
 
     fn begin_courier(&mut self, id: Id) -> io::Result<()> {
-        let fars = self.connections.values().filter_map(|open| open.stream.far.as_ref());
-        let has_file = fars.filter(|far| far.udp.is_some()).count() < self.settings.max_udp_sockets;
         let stream = self.connections.get_mut(&id).map(|open| &mut open.stream);
         let Some(stream) = stream.filter(|it| it.far.is_none()) else { return Ok(()) };
         let round_trip = tcp::info(&stream.socket.tcp).map_or(NEAR, |it| it.least_trip);
-        let udp = match has_file {
-            true => Udp::beside(&stream.socket.tcp),
-            false => Err(io::Error::other("the limit on open files is too low")),
-        };
-        let udp = udp.inspect_err(|error| tracing::warn!(%error, "a link has no UDP socket"));
-        let mut far = Far::new(udp.ok(), &stream.tls, round_trip, self.now)?;
-        if let Some(udp) = &mut far.udp {
-            let interest = Interest::READABLE | Interest::WRITABLE;
-            self.registry.register(&mut udp.socket, Token(id as usize + UDP), interest)?;
-        }
+        let far = Far::new(&stream.tls, round_trip, self.now)?;
         stream.push_raw(&MARK);
         stream.far = Some(Box::new(far));
         self.wake_courier(id);
         Ok(())
+    }
+
+    fn open_udp(&self, id: Id) -> io::Result<Udp> {
+        let fars = self.connections.values().filter_map(|open| open.stream.far.as_ref());
+        if fars.filter(|far| far.udp.is_some()).count() >= self.settings.max_udp_sockets {
+            return Err(io::Error::other("the limit on open files is too low"));
+        }
+        let mut udp = Udp::beside(&self.connections[&id].stream.socket.tcp)?;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut udp.socket, Token(id as usize + UDP), interest)?;
+        Ok(udp)
     }
 
     /// Takes the other end's mark, if that is what comes next, and says whether it did.
@@ -170,9 +185,17 @@ impl Network {
 
     /// Runs a courier's timers.
     pub(super) fn wake_courier(&mut self, id: Id) {
-        let now = self.now;
+        let (now, far) =
+            (self.now, self.connections.get(&id).and_then(|it| it.stream.far.as_ref()));
+        let opened =
+            far.filter(|it| it.udp.is_none() && it.open_at <= now).map(|_| self.open_udp(id));
         let Some(stream) = self.writer(id) else { return };
         let Some(far) = &mut stream.far else { return };
+        if let Some(udp) = opened {
+            far.udp =
+                udp.inspect_err(|error| tracing::warn!(%error, "a link has no UDP socket")).ok();
+            far.open_at = now + REOPEN_AFTER;
+        }
         far.wake = None;
         far.courier.expire(now);
         // TCP finds out how large a packet may be, and a datagram's headers are smaller than its own.
@@ -208,6 +231,7 @@ impl Network {
 
     /// Writes all that the sockets take, before the process ends. The kernel goes on sending only by TCP.
     pub fn finish(&mut self) {
+        self.flush(Duration::MAX);
         for id in Vec::from_iter(self.connections.keys().copied()) {
             let now = self.now;
             if let Some(far) = self.writer(id).and_then(|stream| stream.far.as_mut()) {

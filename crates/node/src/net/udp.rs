@@ -19,6 +19,8 @@ const MOST_RECEIVED: usize = 1 << 16;
 const MESSAGES: usize = 16;
 /// The calls in one read.
 const CALLS: usize = 32;
+/// What a datagram counts for at least, towards the size of a read.
+const LEAST_COST: usize = 256;
 
 pub struct Udp {
     pub socket: UdpSocket,
@@ -104,10 +106,10 @@ impl Udp {
                 room[..meta.len]
                     .chunks_mut(meta.stride.max(1))
                     .try_for_each(|it| take(it, arrived))?;
-                length += meta.len;
+                counters.bytes_read += meta.len as u64;
+                length += meta.len.max(meta.len / meta.stride.max(1) * LEAST_COST);
             }
         }
-        counters.bytes_read += length as u64;
         Ok(length)
     }
 }

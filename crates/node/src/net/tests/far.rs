@@ -149,6 +149,18 @@ fn a_strangers_datagrams_to_the_port_are_never_read() {
 }
 
 #[test]
+fn forgeries_from_the_other_ends_address_close_the_udp_socket_and_not_the_link() {
+    let (mut a, mut b) = on_datagrams();
+    while b.stream().far.as_ref().unwrap().udp.is_some() {
+        let udp = a.stream().far.as_mut().unwrap().udp.as_ref().unwrap();
+        (0..100).for_each(|_| drop(udp.socket.send(&[1; 100])));
+        b.turn();
+        assert!(b.net.counters.bytes_read < 200_000 + (64 << 10) * 4);
+    }
+    exchange(&mut a, &mut b, |_| ());
+}
+
+#[test]
 fn a_second_mark_closes_the_link() {
     let (mut a, mut b) = on_datagrams();
     a.net.writer(a.net.last_id).unwrap().push_raw(&crate::net::far::MARK);
