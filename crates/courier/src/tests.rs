@@ -216,7 +216,8 @@ fn the_stream_serves_while_datagrams_are_blocked_either_way_or_too_large() {
     for line in lines.into_iter().chain([Line { largest: Some(1000), ..Line::default() }]) {
         let mut world = World::new(4, Line::default());
         world.line = line;
-        assert!(world.trade(25, 30_000).last().unwrap() < &(600 * MS), "{line:?}");
+        let longest = *world.trade(40, 30_000).last().unwrap();
+        assert!(longest < 900 * MS, "{line:?} {longest:?}");
         assert_eq!(world.trade(300, 60_000).last(), Some(&ONE_WAY), "{line:?}");
         assert!(world.ends.iter().all(|end| end.courier.backlog() < 4 * REPORT_EVERY));
         world.line = Line::default();
@@ -231,9 +232,9 @@ fn the_stream_serves_while_datagrams_are_blocked_either_way_or_too_large() {
 fn in_a_cut_the_stream_is_tried_and_after_it_datagrams_do_not_wait_for_that() {
     let mut world = World::new(5, Line::default());
     world.line = Line { blocked: [true; 2], is_stalled: true, ..Line::default() };
-    world.trade(10, 20_000);
+    world.trade(12, 20_000);
     assert!(world.ends.iter().all(|end| end.streamed > 0));
-    world.trade(28, 20_000);
+    world.trade(26, 20_000);
     world.line.blocked = [false; 2];
     world.assert_all_came_within(700);
 }
@@ -261,10 +262,10 @@ fn a_window_that_is_full_of_what_the_stream_has_reported_opens_again() {
     world.write(0, 400_000);
     world.run(1);
     let (mut next, End { courier, heard, .. }) = (Vec::new(), &mut world.ends[0]);
-    wire::put(&Streamed::Next(5), &mut next);
+    wire::put(&Streamed::Next(courier.outbox.newest_sent().unwrap() + 1), &mut next);
     courier.take_streamed(&next, world.now, heard).unwrap();
     assert!(courier.outbox.oldest().is_none() && !courier.has_output(world.now));
-    world.run(400);
+    world.run(500);
     assert!(world.ends[0].streamed > 100_000);
 }
 

@@ -1,9 +1,9 @@
 //! All of a peer's connections, on one port and one thread.
 
 mod admit;
-mod far;
 pub mod greeting;
 mod links;
+mod lossy;
 mod reading;
 mod sessions;
 mod socket;

@@ -1,6 +1,6 @@
 //! Reads the sockets that are ready, fairly, and cuts what comes into frames.
 
-use super::{Connection, HANDSHAKE_TIME, Id, Network, Role, Timer, far, greeting, links};
+use super::{Connection, HANDSHAKE_TIME, Id, Network, Role, Timer, greeting, links, lossy};
 use harbourline_link::frame;
 use harbourline_types::{codec, io::Event, limits};
 use std::io;
@@ -27,7 +27,7 @@ fn cost_of(frame: &[u8]) -> usize {
 impl Network {
     pub(super) fn note_ready(&mut self, event: &mio::event::Event) {
         let id = event.token().0 as Id;
-        if let Some(id) = id.checked_sub(far::UDP as Id) {
+        if let Some(id) = id.checked_sub(lossy::UDP as Id) {
             return self.note_udp_ready(id, event);
         }
         let Some(connection) = self.connections.get_mut(&id) else { return };

@@ -1,6 +1,6 @@
 //! One non-blocking TLS connection that carries frames, by itself or through a courier.
 
-use super::far::{Far, MARK};
+use super::lossy::{Lossy, MARK};
 use super::socket::Socket;
 use crate::admin::Counters;
 use bytes::{Buf, BytesMut};
@@ -18,7 +18,7 @@ const STRANGER_KEEPS: usize = 4 << 10;
 pub struct Stream {
     pub socket: Socket,
     pub tls: rustls::Connection,
-    pub far: Option<Box<Far>>,
+    pub lossy: Option<Box<Lossy>>,
     /// Whether the TCP socket may hold something.
     pub is_readable: bool,
     /// Decrypted bytes that are not yet whole frames.
@@ -43,7 +43,7 @@ impl Stream {
         Ok(Stream {
             socket: Socket::new(socket),
             tls,
-            far: None,
+            lossy: None,
             is_readable: false,
             incoming,
             outgoing,
@@ -78,7 +78,7 @@ impl Stream {
 
     /// Bytes that wait to be sent.
     pub fn backlog(&self) -> usize {
-        self.outgoing.len() + self.far.as_ref().map_or(0, |far| far.courier.backlog())
+        self.outgoing.len() + self.lossy.as_ref().map_or(0, |lossy| lossy.courier.backlog())
     }
 
     /// Queues a frame.
@@ -89,8 +89,8 @@ impl Stream {
 
     /// Queues bytes that are already framed.
     pub fn push_raw(&mut self, bytes: &[u8]) {
-        if let Some(far) = &mut self.far {
-            return far.courier.push(bytes);
+        if let Some(lossy) = &mut self.lossy {
+            return lossy.courier.push(bytes);
         }
         self.outgoing.extend_from_slice(bytes);
         self.allocated = self.allocated.max(self.outgoing.capacity());
@@ -104,15 +104,15 @@ impl Stream {
 
     /// Whether its sockets may hold something that will bring no new event.
     pub fn has_more(&self) -> bool {
-        self.is_readable || self.far.as_ref().is_some_and(|far| far.is_readable())
+        self.is_readable || self.lossy.as_ref().is_some_and(|lossy| lossy.is_readable())
     }
 
     /// Drops the mark that `incoming` begins with. What follows it is for the courier.
     pub fn pass_mark(&mut self) -> io::Result<()> {
-        let (rest, Some(far)) = (self.incoming.split(), &mut self.far) else { return Ok(()) };
-        far.is_marked = true;
+        let (rest, Some(lossy)) = (self.incoming.split(), &mut self.lossy) else { return Ok(()) };
+        lossy.is_marked = true;
         let taken =
-            far.courier.take_streamed(&rest[MARK.len()..], Instant::now(), &mut self.incoming);
+            lossy.courier.take_streamed(&rest[MARK.len()..], Instant::now(), &mut self.incoming);
         taken.map_err(io::Error::other)
     }
 
@@ -130,8 +130,8 @@ impl Stream {
             // A short read has emptied the socket, so new data will bring a new event.
             self.is_readable = length == scratch.len() || length > 0 && is_ending;
         }
-        if let Some(far) = &mut self.far {
-            length += far.read(scratch, &mut self.incoming, counters)?;
+        if let Some(lossy) = &mut self.lossy {
+            length += lossy.read(scratch, &mut self.incoming, counters)?;
         }
         Ok(length)
     }
@@ -151,8 +151,8 @@ impl Stream {
             let mut reader = self.tls.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let taken = plain.len();
-                match self.far.as_mut().filter(|far| far.is_marked) {
-                    Some(far) => far
+                match self.lossy.as_mut().filter(|lossy| lossy.is_marked) {
+                    Some(lossy) => lossy
                         .courier
                         .take_streamed(plain, Instant::now(), &mut self.incoming)
                         .map_err(io::Error::other)?,
@@ -166,13 +166,13 @@ impl Stream {
 
     /// Writes until all is sent or the socket is full.
     pub fn flush(&mut self, counters: &mut Counters) -> io::Result<()> {
-        if let Some(far) = &mut self.far {
-            far.flush(counters);
+        if let Some(lossy) = &mut self.lossy {
+            lossy.flush(counters);
         }
         while !self.blocked {
             if !self.tls.wants_write() {
-                if let Some(far) = self.far.as_mut().filter(|_| self.outgoing.is_empty()) {
-                    self.outgoing.extend_from_slice(&far.courier.for_stream(WRITE));
+                if let Some(lossy) = self.lossy.as_mut().filter(|_| self.outgoing.is_empty()) {
+                    self.outgoing.extend_from_slice(&lossy.courier.for_stream(WRITE));
                 }
                 if self.outgoing.is_empty() {
                     release(&mut self.outgoing, self.keeps);

@@ -1,6 +1,6 @@
 //! Real sockets on loopback, with every network turned by the test's one thread.
 
-mod far;
+mod lossy;
 
 use super::*;
 use harbourline_link::{blocking::Session, frame, rustls};
@@ -56,7 +56,7 @@ impl Host {
             max_strangers: MAX_STRANGERS,
             max_udp_sockets: 8,
             may_be_twin: false,
-            wants_couriers: far::WANTS_COURIERS.get(),
+            wants_couriers: lossy::WANTS_COURIERS.get(),
         };
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let net = Network::new(settings, poll.registry(), waker).unwrap();

@@ -69,7 +69,7 @@ fn exchange(a: &mut Host, b: &mut Host, midway: impl Fn(&mut Host)) {
 fn a_link_that_loses_nothing_keeps_to_tcp_and_shows_its_figures() {
     let (mut a, mut b) = linked();
     exchange(&mut a, &mut b, |_| ());
-    assert!(a.stream().far.is_none() && b.stream().far.is_none());
+    assert!(a.stream().lossy.is_none() && b.stream().lossy.is_none());
     let path = &a.net.paths()[&PeerId(1)];
     assert!(path.round_trip_us > 0 && path.window_bytes > 0 && path.packets_sent > 0);
 }
@@ -88,7 +88,7 @@ fn one_end_begins_in_the_midst_of_frames_and_the_other_follows() {
 #[test]
 fn when_datagrams_stop_passing_tcp_carries_on_and_nothing_is_lost() {
     let (mut a, mut b) = on_datagrams();
-    exchange(&mut a, &mut b, |host| host.stream().far.as_mut().unwrap().udp = None);
+    exchange(&mut a, &mut b, |host| host.stream().lossy.as_mut().unwrap().udp = None);
     assert!(a.sends_by(Transport::Tcp) && b.sends_by(Transport::Tcp));
 }
 
@@ -101,7 +101,7 @@ fn a_link_works_when_no_file_is_left_for_its_udp_socket() {
     until(&mut [&mut a, &mut b], |hosts| hosts[1].has(0, b"first"));
     (a.heard, b.heard) = Default::default();
     exchange(&mut a, &mut b, |_| ());
-    assert!(b.stream().far.as_ref().unwrap().udp.is_none() && a.sends_by(Transport::Tcp));
+    assert!(b.stream().lossy.as_ref().unwrap().udp.is_none() && a.sends_by(Transport::Tcp));
 }
 
 #[test]
@@ -119,14 +119,14 @@ fn a_peer_of_format_6_is_sent_no_mark_whichever_dials() {
         until(&mut [&mut a, &mut old], |hosts| hosts[0].heard.len() + hosts[1].heard.len() == 3);
         (a.heard, old.heard) = Default::default();
         exchange(&mut a, &mut old, |_| ());
-        assert!(a.stream().far.is_none());
+        assert!(a.stream().lossy.is_none());
     }
 }
 
 #[test]
 fn what_a_stopping_peer_says_last_arrives_although_its_datagrams_do_not() {
     let (mut a, mut b) = on_datagrams();
-    a.stream().far.as_mut().unwrap().udp = None;
+    a.stream().lossy.as_mut().unwrap().udp = None;
     a.send(1, b"last");
     a.net.finish();
     drop(a);
@@ -151,8 +151,8 @@ fn a_strangers_datagrams_to_the_port_are_never_read() {
 #[test]
 fn forgeries_from_the_other_ends_address_close_the_udp_socket_and_not_the_link() {
     let (mut a, mut b) = on_datagrams();
-    while b.stream().far.as_ref().unwrap().udp.is_some() {
-        let udp = a.stream().far.as_mut().unwrap().udp.as_ref().unwrap();
+    while b.stream().lossy.as_ref().unwrap().udp.is_some() {
+        let udp = a.stream().lossy.as_mut().unwrap().udp.as_ref().unwrap();
         (0..100).for_each(|_| drop(udp.socket.send(&[1; 100])));
         b.turn();
         assert!(b.net.counters.bytes_read < 200_000 + (64 << 10) * 4);
@@ -163,6 +163,6 @@ fn forgeries_from_the_other_ends_address_close_the_udp_socket_and_not_the_link()
 #[test]
 fn a_second_mark_closes_the_link() {
     let (mut a, mut b) = on_datagrams();
-    a.net.writer(a.net.last_id).unwrap().push_raw(&crate::net::far::MARK);
+    a.net.writer(a.net.last_id).unwrap().push_raw(&crate::net::lossy::MARK);
     until(&mut [&mut a, &mut b], |hosts| hosts[1].heard.contains(&Down(0)));
 }

@@ -33,7 +33,8 @@ const WHILE_BLOCKED: Duration = Duration::from_millis(10);
 const REOPEN_AFTER: Duration = Duration::from_secs(60);
 const SECRET_LABEL: &[u8] = b"EXPORTER-harbourline-courier";
 
-pub struct Far {
+/// What a connection has more, once it has a courier.
+pub struct Lossy {
     pub courier: Courier,
     /// Without one, everything goes by the stream.
     pub udp: Option<Udp>,
@@ -48,8 +49,8 @@ pub struct Far {
     wake: Option<Instant>,
 }
 
-impl Far {
-    fn new(tls: &rustls::Connection, round_trip: Duration, now: Instant) -> io::Result<Far> {
+impl Lossy {
+    fn new(tls: &rustls::Connection, round_trip: Duration, now: Instant) -> io::Result<Lossy> {
         let secret = |context: &[u8]| {
             tls.export_keying_material([0; 32], SECRET_LABEL, Some(context))
                 .map_err(io::Error::other)
@@ -60,7 +61,7 @@ impl Far {
         }
 
         let courier = Courier::new(secrets, round_trip, now);
-        Ok(Far {
+        Ok(Lossy {
             courier,
             udp: None,
             open_at: now,
@@ -82,7 +83,7 @@ impl Far {
         incoming: &mut BytesMut,
         counters: &mut Counters,
     ) -> io::Result<usize> {
-        let Far { courier, udp: Some(udp), is_marked: true, .. } = self else { return Ok(0) };
+        let Lossy { courier, udp: Some(udp), is_marked: true, .. } = self else { return Ok(0) };
         let length = udp.receive(scratch, counters, |datagram, arrived| {
             courier.take_datagram(datagram, arrived, incoming).map_err(io::Error::other)
         })?;
@@ -117,8 +118,8 @@ impl Network {
     /// Gives a link a courier if TCP has lost packets on it.
     pub(super) fn consider_courier(&mut self, id: Id) {
         let Some(open) = self.connections.get_mut(&id) else { return };
-        let Stream { far, tls, socket, .. } = &open.stream;
-        if far.is_some() || open.deadline > self.now || !wire::has_couriers(tls) {
+        let Stream { lossy, tls, socket, .. } = &open.stream;
+        if lossy.is_some() || open.deadline > self.now || !wire::has_couriers(tls) {
             return;
         }
         let Ok(tcp::Info { figures, least_trip, .. }) = tcp::info(&socket.tcp) else { return };
@@ -133,18 +134,18 @@ impl Network {
 
     fn begin_courier(&mut self, id: Id) -> io::Result<()> {
         let stream = self.connections.get_mut(&id).map(|open| &mut open.stream);
-        let Some(stream) = stream.filter(|it| it.far.is_none()) else { return Ok(()) };
+        let Some(stream) = stream.filter(|it| it.lossy.is_none()) else { return Ok(()) };
         let round_trip = tcp::info(&stream.socket.tcp).map_or(NEAR, |it| it.least_trip);
-        let far = Far::new(&stream.tls, round_trip, self.now)?;
+        let lossy = Lossy::new(&stream.tls, round_trip, self.now)?;
         stream.push_raw(&MARK);
-        stream.far = Some(Box::new(far));
+        stream.lossy = Some(Box::new(lossy));
         self.wake_courier(id);
         Ok(())
     }
 
     fn open_udp(&self, id: Id) -> io::Result<Udp> {
-        let fars = self.connections.values().filter_map(|open| open.stream.far.as_ref());
-        if fars.filter(|far| far.udp.is_some()).count() >= self.settings.max_udp_sockets {
+        let all = self.connections.values().filter_map(|open| open.stream.lossy.as_ref());
+        if all.filter(|lossy| lossy.udp.is_some()).count() >= self.settings.max_udp_sockets {
             return Err(io::Error::other("the limit on open files is too low"));
         }
         let mut udp = Udp::beside(&self.connections[&id].stream.socket.tcp)?;
@@ -160,7 +161,7 @@ impl Network {
                 matches!(role, Role::Peer(_))
                     && stream.incoming.starts_with(&MARK)
                     && wire::has_couriers(&stream.tls)
-                    && !stream.far.as_ref().is_some_and(|far| far.is_marked)
+                    && !stream.lossy.as_ref().is_some_and(|lossy| lossy.is_marked)
             });
         if is_next {
             let taken = self.begin_courier(id).and_then(|()| {
@@ -173,7 +174,9 @@ impl Network {
 
     pub(super) fn note_udp_ready(&mut self, id: Id, event: &mio::event::Event) {
         let Some(Connection { stream, unread, .. }) = self.connections.get_mut(&id) else { return };
-        let Some(Far { udp: Some(udp), is_marked, .. }) = stream.far.as_deref_mut() else { return };
+        let Some(Lossy { udp: Some(udp), is_marked, .. }) = stream.lossy.as_deref_mut() else {
+            return;
+        };
         udp.is_readable |= event.is_readable() || event.is_error();
         if udp.is_readable && *is_marked && !std::mem::replace(unread, true) {
             self.unread.push_back(id);
@@ -185,31 +188,31 @@ impl Network {
 
     /// Runs a courier's timers.
     pub(super) fn wake_courier(&mut self, id: Id) {
-        let (now, far) =
-            (self.now, self.connections.get(&id).and_then(|it| it.stream.far.as_ref()));
+        let (now, lossy) =
+            (self.now, self.connections.get(&id).and_then(|it| it.stream.lossy.as_ref()));
         let opened =
-            far.filter(|it| it.udp.is_none() && it.open_at <= now).map(|_| self.open_udp(id));
+            lossy.filter(|it| it.udp.is_none() && it.open_at <= now).map(|_| self.open_udp(id));
         let Some(stream) = self.writer(id) else { return };
-        let Some(far) = &mut stream.far else { return };
+        let Some(lossy) = &mut stream.lossy else { return };
         if let Some(udp) = opened {
-            far.udp =
+            lossy.udp =
                 udp.inspect_err(|error| tracing::warn!(%error, "a link has no UDP socket")).ok();
-            far.open_at = now + REOPEN_AFTER;
+            lossy.open_at = now + REOPEN_AFTER;
         }
-        far.wake = None;
-        far.courier.expire(now);
+        lossy.wake = None;
+        lossy.courier.expire(now);
         // TCP finds out how large a packet may be, and a datagram's headers are smaller than its own.
-        if !far.courier.sends_datagrams()
+        if !lossy.courier.sends_datagrams()
             && let Ok(info) = tcp::info(&stream.socket.tcp)
         {
-            far.courier.set_size(info.segment);
+            lossy.courier.set_size(info.segment);
         }
     }
 
     /// After a read: has the courier send what is due, or wait for it.
     pub(super) fn tend_courier(&mut self, id: Id) {
-        let far = self.connections.get(&id).and_then(|open| open.stream.far.as_ref());
-        match far.map(|far| far.courier.has_output(Instant::now())) {
+        let lossy = self.connections.get(&id).and_then(|open| open.stream.lossy.as_ref());
+        match lossy.map(|lossy| lossy.courier.has_output(Instant::now())) {
             Some(true) => _ = self.writer(id),
             Some(false) => self.time_courier(id),
             None => {}
@@ -218,12 +221,12 @@ impl Network {
 
     /// Moves a courier's timer to its next wake.
     pub(super) fn time_courier(&mut self, id: Id) {
-        let far = self.connections.get_mut(&id).and_then(|open| open.stream.far.as_mut());
-        let Some(far) = far else { return };
-        let is_blocked = far.udp.as_ref().is_some_and(|udp| udp.is_blocked);
+        let lossy = self.connections.get_mut(&id).and_then(|open| open.stream.lossy.as_mut());
+        let Some(lossy) = lossy else { return };
+        let is_blocked = lossy.udp.as_ref().is_some_and(|udp| udp.is_blocked);
         let soonest = is_blocked.then(|| self.now + WHILE_BLOCKED);
-        let wake = far.courier.next_wake().map(|wake| soonest.map_or(wake, |it| it.max(wake)));
-        if let Some(old) = std::mem::replace(&mut far.wake, wake) {
+        let wake = lossy.courier.next_wake().map(|wake| soonest.map_or(wake, |it| it.max(wake)));
+        if let Some(old) = std::mem::replace(&mut lossy.wake, wake) {
             self.timers.remove(&(old, Timer::Courier(id)));
         }
         self.timers.extend(wake.map(|wake| (wake, Timer::Courier(id))));
@@ -234,8 +237,8 @@ impl Network {
         self.flush(Duration::MAX);
         for id in Vec::from_iter(self.connections.keys().copied()) {
             let now = self.now;
-            if let Some(far) = self.writer(id).and_then(|stream| stream.far.as_mut()) {
-                far.courier.use_stream(now, now);
+            if let Some(lossy) = self.writer(id).and_then(|stream| stream.lossy.as_mut()) {
+                lossy.courier.use_stream(now, now);
             }
         }
         self.flush(Duration::MAX);
@@ -246,7 +249,7 @@ impl Network {
         let path = |Connection { stream, role, .. }: &Connection| {
             let Role::Peer(peer) = *role else { return None };
             let (transport, figures) =
-                match stream.far.as_ref().and_then(|far| far.courier.figures()) {
+                match stream.lossy.as_ref().and_then(|lossy| lossy.courier.figures()) {
                     Some(figures) => (Transport::Udp, figures),
                     None => (Transport::Tcp, tcp::info(&stream.socket.tcp).ok()?.figures),
                 };
