@@ -63,9 +63,8 @@ fn an_edit_does_not_spend_what_was_set_aside_for_another() {
         let second = edit(&mut s, far, sell(201, 10 * UNIT));
         s.run_for(taken_after);
         s.place(1, buy(1, 6 * UNIT), Ioc);
-        let lacks = Some(Reason::InsufficientFunds);
-        assert!(matches!(s.answer(second), Record::Escrowed(it) if it.amount == FUNDS / 2));
-        assert!(matches!(s.answer(first), Record::Completed(it) if it.reason == lacks));
+        assert!(matches!(s.answer(first), Record::Completed(it) if it.resting == 10 * UNIT));
+        assert_eq!((s.outcome(second), s.closed(far)), (Err(Reason::InsufficientFunds), None));
         s.finish();
     }
 }

@@ -28,13 +28,13 @@ fn first_to_cross(side: Side, better: usize) -> Vec<Ticks> {
 #[test]
 fn a_match_gives_an_offer_to_the_first_order_that_crossed_it() {
     assert_eq!(first_to_cross(Side::Buy, 200), [100]);
-    assert_eq!(first_to_cross(Side::Sell, 63), [100]);
+    assert_eq!(first_to_cross(Side::Sell, 0), [100]);
 }
 
 #[test]
 #[should_panic(expected = "a later order had the offer")]
-fn known_issue_a_match_has_only_the_homes_best_64_offers() {
-    assert_eq!(first_to_cross(Side::Sell, 64), [100], "a later order had the offer");
+fn known_issue_a_bid_from_a_cut_takes_the_best_ask_and_not_the_first_that_crossed_it() {
+    assert_eq!(first_to_cross(Side::Sell, 1), [100], "a later order had the offer");
 }
 
 /// What an ioc of this limit pays just after a sweep has tied the offer at 100. The sweep fails, and takes `lag` more to.

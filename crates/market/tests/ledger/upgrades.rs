@@ -63,7 +63,8 @@ fn a_drain_refuses_fills_and_serves_cancels() {
     assert_eq!(s.outcome(ioc), Err(Reason::GroupUnreachable));
     let cancel = s.cancel(0, cancelled);
     assert!(matches!(s.answer(cancel), Record::Closed(_)));
-    upgrade_all(&mut s);
+    s.stage(QUOTE, THREE, Some(AT_ONCE));
+    await_upgrades(&mut s);
     let ioc = s.place(1, buy(101, 2), Ioc);
     assert_eq!(s.outcome(ioc), Ok(1));
     s.finish();
