@@ -28,3 +28,5 @@ A book that was also ordered by owner could skip them in one step, and write the
 Its first call timed out as `unknown`, and a repeat said that nothing had filled. The cancel said that all was released. The balances and the audit agreed with both.
 
 **Tried.** [762](../762-waits-that-were-tried.md) has a hold with no limit.
+
+**In format 7** ([1000](../1000-one-matching.md)) it is fixed: the order needs no further fills to pass its own offers. Test in `market`: `ending_limits::nor_one_whose_own_offers_take_seconds`.

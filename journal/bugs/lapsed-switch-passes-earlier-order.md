@@ -26,3 +26,5 @@ J7 now names what it covers, and says that an expiry or a switch acts at its own
 
 **Test.** Expected to fail: `market` `ending_limits::known_issue_a_switch_that_is_not_renewed_passes_an_earlier_order`.
 `a_switch_keeps_its_time_to_the_last_moment_either_way` beside it holds the two promises.
+
+**In format 7** ([1000](../1000-one-matching.md)) a firing waits for the fence and the delay, as a cancel does. So it passes no earlier order, and [offers trade for that long](offer-trades-after-its-switch.md). Tests in `market`: `ending_limits::a_switch_that_is_not_renewed_passes_no_earlier_order`, `session_switches::one_that_is_not_renewed_passes_no_earlier_order`.

@@ -18,3 +18,5 @@
 - A post-only order is held only against the best price, which leaves out an offer that gives way. So it rests across one that claims can still take. `known_issue_a_claim_passes_a_post_only_order_for_an_offer_that_gives_way` is expected to fail.
 
 **Tried.** Claims waited for the close of any such offer that an older order crosses. An owner could then skip its market's delay with its own order, and three tests failed, among them `a_maker_cannot_skip_the_delay_by_trading_with_itself_alone`.
+
+**In format 7** ([1000](../1000-one-matching.md)) it is fixed: one book decides both. Test in `market`: `turns::no_order_passes_a_post_only_one_for_an_offer_that_gives_way`.

@@ -23,3 +23,5 @@ A replacement that is older than all ahead of it is now served out of turn in th
 
 **Left.** In about one race of 5,000, a replacement's claim stands behind another, and then takes a gtc that missed its old offer.
 The expected failure is `instant::known_issue_an_order_falls_between_an_offer_and_its_replacement`.
+
+**In format 7** ([1000](../1000-one-matching.md)) it is fixed: a book ends the old offer and runs the new order in one step. The races of `one_book::instant` allow no such result.

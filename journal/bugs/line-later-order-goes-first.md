@@ -13,3 +13,5 @@
 A new order claims behind the waiter (M9), so as a rule only a replacement gets past. With a fence, which [every market now has](../600-every-market-is-fenced.md), that ring cannot form (`no_replacement_is_matched_before_a_claim_that_its_fence_follows`). A sweep is heeded like any claim (`turns::no_replacement_is_matched_before_a_sweep_of_several_groups`).
 A ring through a kept place stood for over a second. A new order now claims behind a place, and none of 10,000 races stalls (`instant::no_new_order_rests_unasked_beside_a_place_and_so_closes_a_ring`). Heeding every order for 3.5 s was tried again, and had a line refused in 2 of 6,000 small races, where none is now. Without a fence,
 `a_ring_through_a_match_ends_with_the_trades_of_the_only_order_that_fits` holds the ledger to the proof's order.
+
+**In format 7** ([1000](../1000-one-matching.md)) it is fixed, since there are no lines to wait for each other. Test in `market`: `overtaking::no_replacement_goes_before_an_ioc_on_slow_links_with_no_delay`.

@@ -13,3 +13,5 @@
 **Left.** Real peers on a very busy machine showed no gain. Two of four runs still refused takers after 10 s, where the program before 761 did so in none of three. That is not traced.
 It did not recur on three cores of their own. Each program ran four seeds in turn, with the one that had failed, and all eight runs served takers from 10 s after the surge. From 5 to 10 s, the share not served was 0, 2, 3 and 19% with 761, and 39, 33, 13 and 0% before it.
 The ledger fails on links of 550 ms: `known_issue_on_the_slowest_links_a_market_stays_contended_after_a_surge`.
+
+**In format 7** ([1000](../1000-one-matching.md)) it is fixed, since no line is ever refused. Test in `market`: `jams::and_on_the_slowest`.

@@ -13,3 +13,5 @@
 **Left.** Two or more keys whose replacements do trade, or one such key while another trader has a place. Expected to fail: `known_issue_several_keys_whose_replacements_trade_have_anothers_refused`.
 
 **Tried.** [762](../762-waits-that-were-tried.md) has a place for every owner.
+
+**In format 7** ([1000](../1000-one-matching.md)) it is fixed, since there are no places to run out of. Test in `market`: `jams::nor_have_those_of_several_keys_that_trade`.

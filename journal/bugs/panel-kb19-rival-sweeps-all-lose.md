@@ -28,3 +28,5 @@ Late retries now cede to an older sweep ([406](../406-the-oldest-rival-gets-an-a
 | The oldest may queue in a sheltered market | A besieger's sweeps would age by their retries, and pass the waiters |
 
 **Tried.** [762](../762-waits-that-were-tried.md) has a run of the last way.
+
+**In format 7** ([1000](../1000-one-matching.md)) it is fixed, since no market is sheltered. Test in `market`: `contests::one_rival_wins_on_slow_links_beside_waiters_that_could_take_its_offers`.

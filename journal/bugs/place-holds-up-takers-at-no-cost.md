@@ -1,6 +1,6 @@
 # A replacement that never trades can hold up later takers
 
-**Found by** reading the rule (J7, J9), and then shown in the ledger's tests. It is open.
+**Found by** reading the rule (J7, J9), and then shown in the ledger's tests.
 
 **How it shows.** A maker sends a cancel-all, and then replaces one of the offers that this ends by an order that crosses. A later ioc waits for the delay. The replacement is then refused, so its owner has paid nothing and can repeat this.
 
@@ -13,3 +13,5 @@
 **Narrowed.** A place whose limit reaches no offer [now holds up nobody](../602-places-have-prices.md), and a fence makes the wait one round trip. One that does cross must hold later takers, or a member could jump it.
 
 **Tried.** [762](../762-waits-that-were-tried.md) has a fix for this form, which a second key gets round. No place can be told from one that will trade until the earlier claims on its old offer have come.
+
+**In format 7** ([1000](../1000-one-matching.md)) nobody waits for a replacement. But later orders pass the offer that it holds, so if a second key takes its old offer, an ioc gets nothing where it used to fill late. That is open. Tests in `market`: `ending_limits::a_crossing_replacement_that_never_trades_holds_up_no_later_taker`, `endings::known_issue_a_replacement_that_is_not_placed_keeps_an_offer_from_a_later_order`.

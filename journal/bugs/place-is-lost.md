@@ -15,3 +15,5 @@
 **Left.** An edit that is admitted while the other group is out of reach has no place. `known_issue_an_edit_that_comes_while_the_other_group_is_out_of_reach_has_no_place` is expected to fail.
 
 **Still open.** A second reading noted that a later order still goes first once the place has held it up for long. The edit is now told so, but has lost its turn. `known_issue_a_place_is_lost_to_an_order_that_it_holds_up` is expected to fail.
+
+**In format 7** ([1000](../1000-one-matching.md)) a replacement holds the offers that it would take, for as long as it waits. One that comes while the other group is out of reach still holds nothing, and keeps its expected failure. Test in `market`: `turns::a_replacement_keeps_its_offer_behind_an_order_of_many_fills`.

@@ -35,3 +35,5 @@ None.
 
 **Letting a group that has not said Ready release alone.** That is plain two-phase commit, and it would free the home in the script. But the panel commits on pledges, so that the side with a quorum can finish without the other's Ready.
 Without that the maker's group would wait whenever the home is cut off, even with every other group in reach. It would move the wait from the smaller side to the larger.
+
+**In format 7** ([1000](../1000-one-matching.md)) a gtc that crosses nothing opens no fill, so it is freed. The rest stands. Test in `market`: `crosses::a_gtc_that_crosses_nothing_is_freed_though_its_group_is_cut_off`.

@@ -27,3 +27,5 @@ The proof is for a grant that is unheard. A sweep's proceeds may be known before
 **The answer is true.** An instant exchange without those funds would have refused the order. This one runs it once it has them, and says what it then got. On real peers that was nothing, as the balances and the audit showed.
 
 **Tests.** Expected to fail: `known_issue_a_later_order_passes_one_that_waits_for_a_fills_proceeds`, which is run 2. `an_order_that_never_has_its_funds_holds_up_nobody` is run 1.
+
+**In format 7** ([1000](../1000-one-matching.md)) no order that waits for funds has a place, even if its own cancel will free them. Format 6 kept one for that. Test in `market`: `ending_limits::known_issue_a_later_order_passes_one_that_waits_for_a_cancels_funds`.
