@@ -15,7 +15,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 const GROUPS: u16 = 2;
-const BYTES_A_SECOND: u64 = 1_000_000;
+/// What carries 700 actions a second, and what did in format 6, whose records were smaller.
+const BYTES_A_SECOND: u64 = 1_400_000;
+const FORMAT_6_BYTES_A_SECOND: u64 = 1_000_000;
 const SURGE: Range<Micros> = 3 * SECOND..9 * SECOND;
 /// Actions go on for this long after the time that the network is given to recover.
 const WATCHED: Micros = 2 * SECOND;
@@ -90,10 +92,14 @@ struct Figures {
 }
 
 fn run(rate: u64, recovery: Micros) -> Figures {
+    run_at(BYTES_A_SECOND, rate, recovery)
+}
+
+fn run_at(speed: u64, rate: u64, recovery: Micros) -> Figures {
     let ends = SURGE.end + recovery + WATCHED;
     let plan = plan(rate, ends);
     let mut world = World::new(&plan, false).unwrap();
-    world.limit_processors(BYTES_A_SECOND);
+    world.limit_processors(speed);
     let mut told = BTreeMap::new();
     let counts = remembering_signatures(|| {
         while world.now < ends {
@@ -147,13 +153,20 @@ fn at_the_most_that_it_can_do_a_network_refuses_nobody_and_fills_every_taker() {
 }
 
 #[test]
+#[should_panic(expected = "it carries less")]
+fn known_issue_a_network_refuses_orders_at_a_load_that_format_6_carried() {
+    let full = run_at(FORMAT_6_BYTES_A_SECOND, 700, 2 * SECOND);
+    assert_eq!((full.undone, full.longest_refusal_ms), (0, 0), "it carries less: {full:?}");
+}
+
+#[test]
 fn at_half_as_much_again_a_network_does_its_best_refuses_for_certain_and_is_soon_back_to_normal() {
     let [carried, over, best] =
         [CARRIED_RATE, 3 * CARRIED_RATE / 2, BEST_RATE].map(|rate| run(rate, 2 * SECOND));
     assert_eq!((carried.refused_cancels, carried.longest_refusal_ms), (0, 0));
     assert!(over.filled >= carried.filled && best.done >= carried.done, "{over:?}, {best:?}");
     assert!(10 * over.done >= 9 * best.done, "{over:?}");
-    assert!(over.refused_cancels == 0 && over.cancel_p99_ms < 1_000, "{over:?}");
+    assert!(over.refused_cancels == 0 && over.cancel_p99_ms < 2_000, "{over:?}");
     assert!((1..2_000).contains(&over.refusal_p99_ms), "{over:?}");
     assert!((1..2_000).contains(&over.longest_refusal_ms), "{over:?}");
     assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
@@ -194,18 +207,28 @@ fn at_three_times_its_best_a_network_goes_on_working_and_refuses_within_a_second
     assert!(over.refusal_p99_ms < 1_000, "refusals take over a second in the surge");
 }
 
+/// One member may still be behind, which depends on the exact rate.
 #[test]
 #[should_panic(expected = "waits are still long")]
-fn known_issue_two_seconds_after_three_times_its_best_a_network_is_still_slow() {
-    let over = run(3 * BEST_RATE, 2 * SECOND);
-    assert!(over.undone_after == 0 && over.longest_after_ms < 1_000, "no recovery: {over:?}");
-    assert!(over.longest_after_ms < 500, "waits are still long: {over:?}");
+fn known_issue_two_seconds_after_a_surge_a_network_is_still_slow() {
+    let rates = [1_180, 1_200, 1_220, 1_780, 1_800, 1_820, 3 * BEST_RATE];
+    let runs: Vec<_> = rates.into_par_iter().map(|rate| run(rate, 2 * SECOND)).collect();
+    let has_recovered = |over: &Figures| over.undone_after == 0 && over.longest_after_ms < 1_000;
+    assert!(runs.iter().all(has_recovered), "no recovery: {runs:?}");
+    assert!(runs.iter().all(|over| over.longest_after_ms < 500), "waits are still long: {runs:?}");
 }
 
-/// Neighbouring rates fill 60 to 85% (journal 680), so the worst of three counts.
+/// Each waits for an exchange with the other group (D10).
 #[test]
-#[should_panic(expected = "too few takers fill in the surge")]
-fn known_issue_at_three_times_its_best_a_network_fills_too_few_takers() {
+#[should_panic(expected = "cancels are slow")]
+fn known_issue_at_half_as_much_again_the_slowest_cancels_take_over_a_second() {
+    let over = run(3 * CARRIED_RATE / 2, 2 * SECOND);
+    assert!(over.cancel_p99_ms < 1_000, "cancels are slow: {over:?}");
+}
+
+/// Neighbouring rates differ widely (journal 680), so the worst of three counts.
+#[test]
+fn at_three_times_its_best_a_network_still_fills_most_of_the_takers_that_it_could() {
     let (best, rate) = (run(BEST_RATE, 2 * SECOND), 3 * BEST_RATE);
     let surges = [rate - 20, rate, rate + 20].into_par_iter().map(|rate| run(rate, 2 * SECOND));
     let over = surges.min_by_key(|surge| surge.filled).expect("there are three");

@@ -10,16 +10,16 @@ static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 const LOADS: [(u64, u64); 2] = [(200, 600), (20_000, 10_000)];
 /// For one action under each load, over all 16 peers.
 const KNOWN: [(&str, [f64; 2]); 10] = [
-    ("allocations", [1435.95, 166.40]),
-    ("bytes allocated", [428831.28, 73633.99]),
-    ("bytes logged", [14106.34, 3052.54]),
-    ("bytes of history", [3616.22, 1574.88]),
-    ("bytes sent", [13785.17, 4275.00]),
-    ("frames", [30.86, 1.98]),
-    ("signatures checked", [50.86, 3.49]),
-    ("signatures made", [13.85, 0.34]),
-    ("syncs", [4.14, 0.11]),
-    ("turns", [55.52, 2.88]),
+    ("allocations", [1409.00, 133.63]),
+    ("bytes allocated", [426842.19, 71703.61]),
+    ("bytes logged", [17753.74, 3371.09]),
+    ("bytes of history", [4553.97, 2210.05]),
+    ("bytes sent", [17575.04, 4415.91]),
+    ("frames", [37.43, 2.09]),
+    ("signatures checked", [60.06, 3.56]),
+    ("signatures made", [15.42, 0.34]),
+    ("syncs", [5.16, 0.11]),
+    ("turns", [59.22, 2.92]),
 ];
 /// Any change to timing moves the counts a little.
 const SLACK: f64 = 1.1;
