@@ -112,9 +112,6 @@ impl Book {
             self.state.looks += plan.takes.len() * VISIT;
             waiter.subjects.extend(plan.takes.iter().flat_map(|(slot, _)| self.uses(*slot)));
             holds.then(|| self.hold(number, &mut waiter, plan));
-            let Arrival { ticket, wait, .. } = waiter.arrival;
-            let goes_further = plan.halt == Some(Halt::Portion) && wait.until > self.state.now;
-            waiter.subjects.extend(goes_further.then_some(Subject::Any(ticket.side.opposite())));
         }
         waiter.subjects.extend(tied.iter().flat_map(|tied| self.uses(tied.slot)));
         self.state.waiting.insert(number, waiter);
@@ -185,50 +182,52 @@ impl Book {
     }
 
     /// A quick test of whether an order could have to wait for its owner's offers, for held ones, or for
-    /// sweeps. No crowd of waiters lets a self-trade skip the market's delay.
+    /// sweeps.
     fn may_be_held_up(&self, arrival: &Arrival, number: u64) -> bool {
         let Some(new) = arrival.entry.placing() else { return false };
         let (side, owner) = (new.limit.side.opposite(), new.party.owner);
         let is_beyond = |held: Slot| {
             new.named.is_some() || is_far_from(self.orders[held].price, new.limit.price)
         };
-        arrival.wait.until > self.state.now && self.orders.next_owned((side, owner), 0).is_some()
-            || self.has_room_for(arrival)
-                && (self.state.waiting.last_before(Subject::Owner(side, owner), number).is_some()
-                    || !self.state.ties.is_empty()
-                    || self.orders.best_held(side).is_some_and(is_beyond))
+        self.has_room_for(arrival)
+            && (self.state.waiting.last_before(Subject::Owner(side, owner), number).is_some()
+                || !self.state.ties.is_empty()
+                || self.orders.best_held(side).is_some_and(is_beyond))
     }
 
     fn has_room_for(&self, arrival: &Arrival) -> bool {
         self.state.waiting.has_room() || arrival.entry.is_end()
     }
 
-    /// A self-trade takes an offer back, so it waits for the market's delay as a cancel does, and for the
-    /// earlier orders that hold that offer. A post-only order waits as long, since its way may then be clear.
+    /// An order waits for the earlier ones that hold an offer which it cannot pass, or which it would set
+    /// aside out of their reach.
     ///
     /// An edit, or an order that would pick nothing, also waits for earlier ends of its owner's offers in
     /// its way. Otherwise a maker that moves both quotes past its spread would meet its own old one.
     fn held_up_by(&self, arrival: &Arrival, outlook: &Outlook, number: u64) -> Option<Need> {
         let (Outlook { plan, held, .. }, waiting) = (outlook, &self.state.waiting);
-        if !plan.own.is_empty() && arrival.wait.until > self.state.now {
-            return Some(Need::Time(arrival.wait.until));
-        }
-        let holds = plan.own.iter().chain(held).flat_map(|slot| waiting.holds_on(*slot));
+        let own = plan.own.iter().filter(|_| !self.state.has_delay);
+        let holds = own.chain(held).flat_map(|slot| waiting.holds_on(*slot));
         let holders = holds.map(|(holder, _)| holder).filter(|holder| *holder < number);
         let awaits_ends = arrival.entry.is_end() || plan.takes.is_empty();
         let own = plan.own.iter().filter(|_| awaits_ends).map(|slot| &self.orders[*slot]);
         let subjects =
             own.flat_map(|offer| [Subject::Uses, Subject::Ends].map(|of| of(offer.side, offer.id)));
         let earlier = subjects.filter_map(|subject| waiting.last_before(subject, number));
-        holders.chain(earlier).max().filter(|_| self.has_room_for(arrival)).map(Need::Waiter)
+        holders.chain(earlier).max().map(Need::Waiter)
     }
 
-    /// A plain order holds nothing, so an edit may come to hold its offer while it waits. That edit may in
-    /// turn wait for it, so this wait has an end.
+    /// A plain order holds nothing, so an edit may come to hold its offer while it waits. And an offer that
+    /// is aside stays for the holders that its fence has let in. Those may wait in turn, so this has an end.
     fn wait_for_later_holder(&self, arrival: &mut Arrival, outlook: &Outlook) -> Option<[Need; 2]> {
-        let held =
-            outlook.held.filter(|_| !arrival.entry.is_end() && self.has_room_for(arrival))?;
-        let (holder, _) = self.state.waiting.holds_on(held).next()?;
+        let (held, last) = match &arrival.entry {
+            Entry::Place { .. } => (outlook.held?, u64::MAX),
+            Entry::Restore { side, offer, .. } => {
+                (self.orders.find(*side, offer)?, arrival.fenced_through)
+            }
+            _ => return None,
+        };
+        let (holder, _) = self.state.waiting.holds_on(held).find(|(holder, _)| *holder <= last)?;
         let until = *arrival.gives_up_at.get_or_insert(self.state.now.saturating_add(PATIENCE_MS));
         (self.state.now < until).then_some([Need::Waiter(holder), Need::Time(until)])
     }
@@ -243,6 +242,8 @@ impl Book {
         } else if target(entry).is_some_and(|id| self.is_aside(ticket.side, &id)) {
             // It waits to learn whether its order is still there (D8).
             return Some(Need::Sweeps);
+        } else if let Entry::Displace { side, offer, .. } = entry {
+            return self.is_aside(*side, offer).then_some(Need::Sweeps);
         } else if self.state.waiting.len() == 0 {
             return None;
         }
@@ -281,10 +282,9 @@ impl Book {
             entry => Subject::Uses(side, target(entry)?),
         };
         let is_entry = |need: &Need| matches!(*need, Need::Waiter(other) if other == number || waiting.get(other).is_some());
-        let after = |subject| {
-            waiting.after(subject, number).take_while(|later| *later <= end.fenced_through)
-        };
-        after(subject).chain(after(Subject::Any(side))).find(|later| {
+        let mut let_in =
+            waiting.after(subject, number).take_while(|later| *later <= end.fenced_through);
+        let_in.find(|later| {
             waiting.get(*later).is_some_and(|Waiter { arrival, needs, .. }| {
                 let takes = arrival.ticket.side != side || matches!(arrival.entry, Entry::Sweep(_));
                 takes && !needs.iter().any(is_entry)
@@ -318,7 +318,8 @@ impl Book {
             }
             Entry::Stop(stop) => (Some(Subject::Stops(side, stop.owner)), Some(stop.owner)),
             Entry::Revoked { owner, .. } => (None, Some(*owner)),
-            Entry::Sweep(_) | Entry::Displace { .. } | Entry::Restore { .. } => (None, None),
+            Entry::Displace { side, offer, .. } => (Some(Subject::Displaces(*side, *offer)), None),
+            Entry::Sweep(_) | Entry::Restore { .. } => (None, None),
         };
         let created = entry.placing().map(|order| Subject::Creates(side, order.party.order));
         subject
@@ -357,8 +358,7 @@ impl Book {
                 ..Outlook::default()
             });
         }
-        let mut tied = self.awaited_ties(&order, named, &plan, number);
-        tied.retain(|_| self.has_room_for(arrival));
+        let tied = self.awaited_ties(&order, named, &plan, number);
         let held = self.held_before(&order, named, &plan);
         Some(Outlook { plan, tied, held })
     }

@@ -50,7 +50,7 @@ const CALL: usize = PORTION * VISIT;
 /// The longest that an entry waits for later ones: as long as a fence may take.
 const PATIENCE_MS: Millis = 2_000;
 
-/// What an end waits for, besides earlier entries that concern its order. An order waits for that time
+/// What an end waits for, besides earlier entries that concern its order. A sweep waits for that time
 /// too, if it would end an offer of its owner's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
@@ -96,6 +96,7 @@ struct State {
     /// The last that has passed.
     fence: u64,
     down: Option<Reason>,
+    has_delay: bool,
     /// The last number given to an arrival or as a rank.
     numbered: u64,
     /// The entries that have yet to be looked at.
@@ -116,6 +117,7 @@ impl Book {
             now: 0,
             fence: 0,
             down: None,
+            has_delay: false,
             numbered: 0,
             arrivals: VecDeque::new(),
             running: None,
@@ -126,6 +128,11 @@ impl Book {
             looks: 0,
         };
         Book { orders: Orders::default(), state }
+    }
+
+    /// Says whether the market has a delay for cancels. It comes before the first entry.
+    pub fn set_delayed(&mut self, has_delay: bool) {
+        self.state.has_delay = has_delay;
     }
 
     /// Runs `entry`, or has it wait. One that is nonsense changes nothing, and is done at once.

@@ -19,7 +19,7 @@ pub struct Order {
     pub tif: TimeInForce,
     pub price: Ticks,
     pub expires_at: Millis,
-    /// The number of its arrival.
+    /// The number of its arrival, or 0 for a sweep's legs.
     pub entered: u64,
     /// When it came to rest.
     pub rank: u64,
@@ -39,7 +39,7 @@ pub struct Order {
     pub is_withdrawn: bool,
     /// Its key has been revoked.
     pub is_unmarked: bool,
-    /// An order of its owner's has passed it, and the sender has yet to say that it ends.
+    /// An order of its owner's has passed it, and it has yet to end for that.
     pub is_aside: bool,
     /// It has been so, if only for a time.
     pub was_passed: bool,
@@ -115,13 +115,21 @@ impl Order {
         self.size.saturating_sub(self.picked)
     }
 
-    /// The lots that a new order could take.
+    /// The lots that a new order could take, if it met this one.
     pub fn free(&self) -> Lots {
-        if self.is_aside || self.is_parked { 0 } else { self.unpicked().saturating_sub(self.held) }
+        if self.is_withdrawn || self.is_parked {
+            0
+        } else {
+            self.unpicked().saturating_sub(self.held)
+        }
     }
 
     pub fn is_on_offer(&self) -> bool {
-        self.free() > 0 && !self.is_withdrawn
+        self.free() > 0 && !self.is_aside
+    }
+
+    pub fn is_sweep(&self) -> bool {
+        self.entered == 0
     }
 
     /// Of two offers that cross, the one with the later turn takes.

@@ -24,7 +24,7 @@ struct Half {
     by_id: Index<64>,
     /// By level and rank.
     queue: Sorted<(u64, u64), Slot>,
-    /// Likewise, those that waiting orders hold lots of, and those that are aside.
+    /// Likewise, those that waiting orders hold lots of, and those that are aside with free lots.
     held: Sorted<(u64, u64), Slot>,
     aside: Sorted<(u64, u64), Slot>,
     /// By turn.
@@ -39,13 +39,20 @@ struct Filed {
     queue: bool,
     held: bool,
     aside: bool,
+    is_free: bool,
     parked: bool,
 }
 
 impl Filed {
     fn of(order: &Order) -> Filed {
         let (queue, held) = (order.is_on_offer(), order.is_held());
-        Filed { queue, held, aside: order.is_aside, parked: order.is_parked }
+        Filed {
+            queue,
+            held,
+            aside: order.is_aside,
+            is_free: order.free() > 0,
+            parked: order.is_parked,
+        }
     }
 }
 
@@ -66,7 +73,12 @@ impl Half {
     fn refile(&mut self, (slot, order): (Slot, &Order), was: Filed, is: Filed) {
         refile(&mut self.queue, (was.queue, is.queue), place(order), slot);
         refile(&mut self.held, (was.held, is.held), place(order), slot);
-        refile(&mut self.aside, (was.aside, is.aside), place(order), slot);
+        refile(
+            &mut self.aside,
+            (was.aside && was.is_free, is.aside && is.is_free),
+            place(order),
+            slot,
+        );
         refile(&mut self.aside_by_owner, (was.aside, is.aside), (order.owner, slot), ());
         refile(&mut self.parked, (was.parked, is.parked), order.turn(), slot);
     }

@@ -1,27 +1,55 @@
 //! Ends the offers of its owner's that an order meets (D8).
 //!
-//! The order goes on at once, and sets each such offer *aside*: no later order meets it, as in an instant
-//! exchange. It ends only when the sender has heard of that, for two reasons:
+//! The order goes on at once, and sets each such offer *aside*. That ends no sooner than a cancel could, and
+//! only once the sender has heard of it:
 //!
 //! - A sweep takes longer to reach a book than any order, so it may have been read before the self-trade
-//!   was sent. Until then it can still take the offer, as it could in the fence of a cancel.
+//!   was sent. It can still take the offer. No other order does, as in an instant exchange, unless the
+//!   market has a delay, which promises every taker that long.
 //! - A sender that hears nothing answers a bid by itself (D18), and that answer must leave out no offer
 //!   which the bid has ended (O10). The offer then comes back, as picked lots do.
 
 use crate::order::Order;
-use crate::orders::Slot;
-use crate::{Book, Event, PATIENCE_MS, VISIT};
+use crate::orders::{Slot, place};
+use crate::waiting::Subject;
+use crate::{Book, Event, PATIENCE_MS, PORTION, VISIT};
 use harbourline_types::book::{Ending, Ruling, Ticket};
 use harbourline_types::{Account, ActionId, CloseCause, Millis, Side};
 
 impl Book {
     pub(crate) fn pass(&mut self, taker: &Order, slot: Slot) {
         self.state.looks += VISIT;
-        self.trim_holds(slot, 0);
+        if !self.state.has_delay {
+            self.trim_holds(slot, 0);
+        }
         self.orders.change(slot, |offer| (offer.is_aside, offer.was_passed) = (true, true));
         let offer = self.orders[slot];
         self.rule(&offer, Ruling::Aside);
         self.rule(taker, Ruling::Passed(offer.id));
+    }
+
+    /// Whether `order` may take lots of `offer` that are free, whether or not it is aside.
+    pub(crate) fn may_meet(&self, order: &Order, offer: &Order) -> bool {
+        !offer.is_aside || offer.owner != order.owner && (self.state.has_delay || order.is_sweep())
+    }
+
+    /// The offers that `order` may meet, best first. It looks past a portion of its owner's that are aside.
+    pub(crate) fn offers_for(&self, order: &Order) -> impl Iterator<Item = Slot> {
+        let (side, mut own) = (order.side.opposite(), 0);
+        let aside = self.orders.aside(side).take_while(move |slot| {
+            own += usize::from(self.orders[*slot].owner == order.owner);
+            own <= PORTION && (self.state.has_delay || order.is_sweep())
+        });
+        let mut aside = aside.filter(|slot| self.may_meet(order, &self.orders[*slot])).peekable();
+        let mut queue = self.orders.queue(side).peekable();
+        std::iter::from_fn(move || {
+            let is_ahead = |slot: &Slot| {
+                queue
+                    .peek()
+                    .is_none_or(|next| place(&self.orders[*slot]) < place(&self.orders[*next]))
+            };
+            aside.next_if(is_ahead).or_else(|| queue.next())
+        })
     }
 
     pub(crate) fn is_aside(&self, side: Side, id: &ActionId) -> bool {
@@ -34,7 +62,7 @@ impl Book {
         self.orders.has_aside(owner).then(|| self.state.now.saturating_add(PATIENCE_MS))
     }
 
-    /// The sender's word may come after the offer is back.
+    /// The sender's word waits while the offer is aside, so this ends only one that has come back.
     pub(crate) fn end_passed(&mut self, ticket: Ticket, side: Side, offer: &ActionId) {
         let slot = self.find_live(side, offer).filter(|slot| self.orders[*slot].was_passed);
         slot.into_iter().for_each(|slot| self.close(slot, Ending::Closed(CloseCause::SelfTrade)));
@@ -42,7 +70,9 @@ impl Book {
     }
 
     pub(crate) fn restore_passed(&mut self, ticket: Ticket, side: Side, offer: &ActionId) {
-        if let Some(slot) = self.orders.find(side, offer) {
+        if self.state.waiting.has(Subject::Displaces(side, *offer)) {
+            return self.end_passed(ticket, side, offer);
+        } else if let Some(slot) = self.orders.find(side, offer) {
             self.orders.change(slot, |offer| offer.is_aside = false);
             self.state.waiting.wake_for_sweeps();
         }

@@ -5,7 +5,7 @@ use crate::Book;
 use crate::fitting::{Need, fit};
 use crate::order::Order;
 use crate::orders::{Slot, place};
-use crate::taking::{Halt, MOST_OWN};
+use crate::taking::Halt;
 use crate::ties::{Sweep, Tied};
 use harbourline_types::book::{Sweeping, is_far_from};
 use harbourline_types::{ActionId, Lots, Ticks};
@@ -105,7 +105,7 @@ impl Book {
         slots
     }
 
-    /// As many of the best offers as could cover all of a sweep's legs, and those that are named, tied or aside.
+    /// As many of the best offers as could cover all of a sweep's legs, and those that are named or tied.
     /// None lies behind an offer of its owner's that it may not end (D8).
     fn walk(&mut self, sweep: &Sweeping, legs: Vec<usize>) -> Walk {
         let lots = sweep.legs.iter().map(|leg| leg.lots).fold(0, Lots::saturating_add);
@@ -118,14 +118,7 @@ impl Book {
             self.orders[*slot].owner != order.owner && !self.is_dead(&self.orders[*slot])
         };
         let tied = self.ties_before((&order, &named), None).map(|(_, tied)| tied.slot);
-        let aside = self.orders.aside(order.side.opposite()).take(if named.is_empty() {
-            MOST_OWN
-        } else {
-            0
-        });
-        let aside = aside.take_while(|slot| order.side.accepts(price, self.orders[*slot].price));
-        let others =
-            self.named(order.side.opposite(), &named).chain(aside).filter(may_take).chain(tied);
+        let others = self.named(order.side.opposite(), &named).filter(may_take).chain(tied);
         let others = others.filter(|slot| match plan.halt {
             Some(Halt::OwnOffer(own)) => place(&self.orders[*slot]) < place(&self.orders[own]),
             _ => true,

@@ -57,8 +57,9 @@ impl Book {
     ) -> Plan {
         let is_far = |price| hidden.is_some_and(|hidden| order.passes_far(hidden, price));
         let other = order.side.opposite();
-        let queued = self.orders.queue(other).take_while(|_| named.is_empty());
-        let slots = self.named(other, named).filter(|slot| self.orders[*slot].is_on_offer());
+        let queued = self.offers_for(order).take_while(|_| named.is_empty());
+        let is_open = |offer: &Order| offer.free() > 0 && self.may_meet(order, offer);
+        let slots = self.named(other, named).filter(|slot| is_open(&self.orders[*slot]));
         let (mut plan, mut dead) = (Plan { left: order.unpicked(), ..Plan::default() }, Vec::new());
         for slot in slots.chain(queued) {
             let offer = &self.orders[slot];
@@ -205,7 +206,7 @@ impl Book {
         let (is_whole, other) = (order.tif == TimeInForce::Fok, order.side.opposite());
         let live = || {
             let offers = self.named(other, named).map(|slot| &self.orders[slot]);
-            offers.filter(|offer| !self.is_dead(offer))
+            offers.filter(|offer| !self.is_dead(offer) && self.may_meet(order, offer))
         };
         let meets_any = !plan.takes.is_empty() || !plan.own.is_empty();
         if is_whole && (plan.halt == Some(Halt::Portion) || plan.own.len() > MOST_OWN) {
@@ -216,7 +217,7 @@ impl Book {
             Err(Reason::Contended)
         } else if let Some(Halt::OwnOffer(_)) = plan.halt {
             Err(Reason::SelfTrade)
-        } else if named.is_empty() || live().any(Order::is_on_offer) {
+        } else if named.is_empty() || live().any(|offer| offer.free() > 0) {
             Err(Reason::NotEnoughOffered)
         } else if live().any(Order::is_held) {
             Err(Reason::Contended)

@@ -24,8 +24,8 @@ pub enum Subject {
     /// It does any of those to an order of this owner's.
     Owner(Side, Account),
     Stops(Side, Account),
-    /// It waits for its delay, and could take any order of this side, since it goes further than one step.
-    Any(Side),
+    /// It lets this offer end, which is aside.
+    Displaces(Side, ActionId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -58,13 +58,14 @@ pub enum Entry {
     },
     /// Only a keeper makes these, for either side.
     Sweep(Box<Sweeping>),
-    /// Ends an offer that is [aside](Ruling::Aside). The sender enters one as soon as it hears of that.
+    /// Lets an offer that is [aside](Ruling::Aside) end. The sender enters one as soon as it hears of that.
     Displace {
         market: MarketId,
         side: Side,
         offer: ActionId,
     },
-    /// Puts such an offer back. The keeper enters one for each, and its fence lets the above in first.
+    /// The keeper enters one for each such offer, and it waits as a cancel does. It then ends the offer if
+    /// the above has come, and otherwise puts it back.
     Restore {
         market: MarketId,
         side: Side,
@@ -222,8 +223,8 @@ pub enum Ruling {
     Passed(ActionId),
     /// No further pick will name it.
     Ended(Ending),
-    /// An order of its owner's has passed it. Only a sweep can take it, until an [`Entry::Displace`] or an
-    /// [`Entry::Restore`].
+    /// An order of its owner's has passed it. Until an [`Entry::Restore`] only a sweep can take it, or in a
+    /// market with a delay any other owner's order.
     Aside,
 }
 

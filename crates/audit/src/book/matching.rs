@@ -112,12 +112,6 @@ impl Matching {
         rests && self.down.is_none() && self.offers.is_too_far(order, order.price())
     }
 
-    /// Whether an offer that it may end is in an order's way.
-    pub fn is_self_trade(&self, order: &Offer) -> bool {
-        let plan = self.plan(order);
-        plan.own.len() > usize::from(plan.is_blocked)
-    }
-
     fn goes_too_far(&self, order: &Offer) -> bool {
         let plan = self.plan(order);
         let met = plan.takes.len() + plan.own.len() + usize::from(plan.is_cut_short);

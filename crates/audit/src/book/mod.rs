@@ -25,7 +25,7 @@ use std::collections::VecDeque;
 use sweeps::Sweeps;
 use waits::{Waiter, Waits};
 
-/// What an end must wait for (D10). A self-trade waits for that delay too (D8).
+/// What an end must wait for (D10). A sweep that passes own offers waits for that delay too (D8).
 #[derive(Clone, Copy, Default)]
 pub struct Wait {
     pub delayed_until: Millis,
@@ -82,7 +82,8 @@ pub struct Book {
 }
 
 impl Book {
-    pub fn begin_commit(&mut self, now: Millis) {
+    pub fn begin_commit(&mut self, now: Millis, has_delay: bool) {
+        self.matching.offers.has_delay = has_delay;
         self.matching.expire(now);
     }
 
@@ -101,9 +102,7 @@ impl Book {
         self.cut_holds_of_passed();
         let (now, Waiter { entry, wait, .. }) = (self.matching.now, &waiter);
         let is_plain = matches!(entry, Entry::Place { .. });
-        let is_self_trade = |order: Offer| self.matching.is_self_trade(&order);
-        let is_delayed =
-            now < wait.delayed_until && (!is_plain || waiter.order().is_some_and(is_self_trade));
+        let is_delayed = now < wait.delayed_until && !is_plain;
         require!(
             is_delayed || self.may_wait(&waiter, now),
             Priority,
@@ -194,7 +193,8 @@ impl Book {
             || target_of(entry).is_some_and(|id| self.matching.is_aside(&id))
             || match entry {
                 Entry::Place { .. } => waiter.order().is_some_and(is_hindered),
-                Entry::Displace { .. } | Entry::Restore { .. } => false,
+                Entry::Displace { offer, .. } => self.matching.is_aside(offer),
+                Entry::Restore { offer, .. } => is_needed(offer),
                 Entry::Stop(stop)
                     if self
                         .matching
@@ -255,13 +255,15 @@ impl Book {
             (&Entry::Revoked { owner, key, .. }, _) => {
                 book.disown((owner, key), side, waiter.arrival)
             }
-            (Entry::Displace { offer, .. }, _) => {
+            (Entry::Restore { offer, .. }, _) if !self.waits.displaces(*offer) => {
+                book.offers.change(offer, |offer| offer.is_aside = false)
+            }
+            (Entry::Displace { offer, .. } | Entry::Restore { offer, .. }, _) => {
+                let is_early = book.is_aside(offer) && !waiter.entry.is_end();
+                require!(!is_early, Priority, "{offer} is displaced before its fence");
                 if book.offers.get(offer).is_some_and(|offer| offer.was_passed) {
                     book.end(offer, Ending::Closed(CloseCause::SelfTrade));
                 }
-            }
-            (Entry::Restore { offer, .. }, _) => {
-                book.offers.change(offer, |offer| offer.is_aside = false)
             }
             (Entry::Sweep(sweep), _) => {
                 self.sweeps.push(waiter.ticket, (**sweep).clone(), waiter.wait.delayed_until);
@@ -273,14 +275,12 @@ impl Book {
     }
 
     /// D8, D10.
-    fn check_turn(&self, waiter @ Waiter { entry, arrival, wait, .. }: &Waiter) -> Check {
+    fn check_turn(&self, Waiter { entry, arrival, wait, .. }: &Waiter) -> Check {
         if let Some(taker) = self.matching.running() {
             return Err(fault!(Priority, "an entry takes effect while {taker} has more to take"));
         }
         let now = self.matching.now;
-        let is_self_trade = |order: Offer| self.matching.is_self_trade(&order);
-        let is_early = now < wait.delayed_until
-            && (entry.is_end() || waiter.order().is_some_and(is_self_trade));
+        let is_early = now < wait.delayed_until && entry.is_end();
         require!(!is_early, Priority, "{entry:?} comes before its delay is over");
         let is_fenced = |(question, lapses)| self.heard < question && now < lapses;
         require!(!wait.fence.is_some_and(is_fenced), Priority, "{entry:?} comes before its fence");

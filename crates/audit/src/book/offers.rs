@@ -4,6 +4,7 @@
 
 use crate::Map;
 use harbourline_types::book::{Placing, is_far_from};
+use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{Account, ActionId, Limit, Lots, Millis, Side, Ticks, TimeInForce};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -88,17 +89,12 @@ impl Offer {
         self.order.limit.lots.saturating_sub(self.picked)
     }
 
-    /// What is on offer, or held.
-    pub fn listed(&self) -> Lots {
-        if self.is_aside { 0 } else { self.unpicked() }
-    }
-
     pub fn expires_by(&self, time: Millis) -> bool {
         self.may_rest() && self.order.expires_at.is_some_and(|expiry| expiry <= time)
     }
 
     pub fn free(&self) -> Lots {
-        if self.is_parked { 0 } else { self.listed().saturating_sub(self.held) }
+        if self.is_parked { 0 } else { self.unpicked().saturating_sub(self.held) }
     }
 
     pub fn is_owners(&self, other: &Offer) -> bool {
@@ -120,6 +116,10 @@ impl Offer {
 pub struct Offers {
     all: Map<ActionId, Offer>,
     queues: [BTreeMap<(Ticks, u64), ActionId>; 2],
+    /// Those with free lots that are aside, which are in no queue.
+    aside: [BTreeMap<(Ticks, u64), ActionId>; 2],
+    /// Whether the market has a delay, so that any other owner may take those (D8).
+    pub has_delay: bool,
     /// Those that sweeps have picked, or that waiting orders hold.
     hidden: [BTreeMap<(Ticks, u64), Ticks>; 2],
     by_owner: Map<(Account, Side), BTreeMap<u64, ActionId>>,
@@ -150,6 +150,7 @@ impl Offers {
     pub fn remove(&mut self, id: &ActionId) -> Option<Offer> {
         let offer = self.all.remove(id)?;
         self.queues[offer.side() as usize].remove(&offer.place());
+        self.aside[offer.side() as usize].remove(&offer.place());
         self.hidden[offer.side() as usize].remove(&offer.place());
         self.parked.remove(&(offer.since, offer.rank));
         let key = (offer.order.party.owner, offer.side());
@@ -168,11 +169,13 @@ impl Offers {
     pub fn change(&mut self, id: &ActionId, change: impl FnOnce(&mut Offer)) {
         let Some(offer) = self.all.get_mut(id) else { return };
         change(offer);
-        let queue = &mut self.queues[offer.side() as usize];
-        match offer.free() {
-            0 => queue.remove(&offer.place()),
-            _ => queue.insert(offer.place(), *id),
-        };
+        for (queues, is_aside) in [(&mut self.queues, false), (&mut self.aside, true)] {
+            let queue = &mut queues[offer.side() as usize];
+            match offer.free() > 0 && offer.is_aside == is_aside {
+                true => queue.insert(offer.place(), *id),
+                false => queue.remove(&offer.place()),
+            };
+        }
         let hidden = &mut self.hidden[offer.side() as usize];
         match offer.tied + offer.held {
             0 => hidden.remove(&offer.place()),
@@ -212,10 +215,26 @@ impl Offers {
 
     /// The offers with free lots that `taker` may trade with, best first.
     pub fn within<'a>(&'a self, taker: &'a Offer) -> impl Iterator<Item = &'a Offer> {
-        let named = taker.order.named;
-        let queue = self.queues[taker.side().opposite() as usize].values();
-        let ids = named.into_iter().chain(queue.copied().take_while(move |_| named.is_none()));
-        let offers = ids.filter_map(|id| self.all.get(&id));
+        let (named, side) = (taker.order.named, taker.side().opposite() as usize);
+        // A sweep's leg has no arrival.
+        let sees_aside =
+            taker.arrival == 0 || self.has_delay && taker.order.tif != TimeInForce::PostOnly;
+        let may_meet =
+            move |offer: &&Offer| !offer.is_aside || sees_aside && !taker.is_owners(offer);
+        let all = |ids: &'a BTreeMap<_, ActionId>| ids.values().map(|id| &self.all[id]);
+        let mut own = 0;
+        let aside = all(&self.aside[side]).take_while(move |offer| {
+            own += usize::from(taker.is_owners(offer));
+            sees_aside && own <= MAX_TRADES
+        });
+        let (mut aside, mut queue) =
+            (aside.filter(may_meet).peekable(), all(&self.queues[side]).peekable());
+        let merged = std::iter::from_fn(move || match (aside.peek(), queue.peek()) {
+            (Some(one), Some(other)) if other.place() < one.place() => queue.next(),
+            _ => aside.next().or_else(|| queue.next()),
+        });
+        let offers = named.and_then(|id| self.all.get(&id)).filter(may_meet).into_iter();
+        let offers = offers.chain(merged.take_while(move |_| named.is_none()));
         offers.take_while(|offer| offer.free() > 0 && taker.crosses(offer))
     }
 

@@ -127,8 +127,7 @@ fn take_leg(
     let (mut left, mut worst) = (leg.lots, None::<Offer>);
     for (_, Pick { maker, price, lots }) in picks.iter().filter(|(at, _)| *at == leg.position) {
         let may_take = |offer: &&Offer| {
-            // A sweep may also take an offer that is aside (D8).
-            (1..=left.min(offer.unpicked().saturating_sub(offer.held))).contains(lots)
+            (1..=left.min(offer.free())).contains(lots)
                 && offer.price() == *price
                 && order.crosses(offer)
                 && !order.is_owners(offer)

@@ -38,6 +38,11 @@ impl Waiter {
         self.entry.placing().map(|order| Offer::new(*order, self.arrival, self.ticket.number))
     }
 
+    fn displaces(&self) -> Option<(ActionId, u64)> {
+        let Entry::Displace { offer, .. } = self.entry else { return None };
+        Some((offer, self.arrival))
+    }
+
     fn needs(&self) -> impl Iterator<Item = (ActionId, Need)> {
         let need =
             if matches!(self.entry, Entry::Reduce { .. }) { Need::Reduces } else { Need::Ends };
@@ -62,6 +67,8 @@ pub struct Waits {
     arrivals: Map<Ticket, u64>,
     needs: BTreeMap<(ActionId, u64), Need>,
     stops: BTreeSet<u64>,
+    /// The offers that waiting entries of the sender's let end.
+    displaced: BTreeSet<(ActionId, u64)>,
 }
 
 impl Waits {
@@ -82,6 +89,7 @@ impl Waits {
         }
         self.needs.extend(waiter.needs().map(|(id, need)| ((id, waiter.arrival), need)));
         self.stops.extend(matches!(waiter.entry, Entry::Stop(_)).then_some(waiter.arrival));
+        self.displaced.extend(waiter.displaces());
         self.arrivals.insert(waiter.ticket, waiter.arrival);
         self.by_arrival
             .insert(waiter.arrival, (waiter, takes.into_iter().map(|it| it.0).collect()));
@@ -114,6 +122,7 @@ impl Waits {
     pub fn take(&mut self, ticket: Ticket, book: &mut Matching) -> Option<Waiter> {
         let (waiter, holds) = self.by_arrival.remove(&self.arrivals.remove(&ticket)?)?;
         self.stops.remove(&waiter.arrival);
+        waiter.displaces().map(|key| self.displaced.remove(&key));
         for id in holds.into_iter().chain(waiter.needs().map(|(id, _)| id)) {
             if let Some(Need::Holds(lots)) = self.needs.remove(&(id, waiter.arrival)) {
                 book.offers.change(&id, |offer| offer.held -= lots);
@@ -124,14 +133,22 @@ impl Waits {
 
     /// After a reduction, or once it is aside, the latest holders lose what is no longer there.
     pub fn cut_holds(&mut self, id: ActionId, book: &mut Matching) {
+        let is_hidden = book.is_aside(&id) && !book.offers.has_delay;
         book.offers.change(&id, |offer| {
             for (_, need) in self.needs.range_mut((id, 0)..=(id, u64::MAX)).rev() {
                 if let Need::Holds(lots) = need {
-                    let cut = offer.held.saturating_sub(offer.listed()).min(*lots);
+                    let cut = offer
+                        .held
+                        .saturating_sub(if is_hidden { 0 } else { offer.unpicked() })
+                        .min(*lots);
                     (*lots, offer.held) = (*lots - cut, offer.held - cut);
                 }
             }
         });
+    }
+
+    pub fn displaces(&self, offer: ActionId) -> bool {
+        self.displaced.range((offer, 0)..=(offer, u64::MAX)).next().is_some()
     }
 
     pub fn oldest(&self) -> Option<&Waiter> {

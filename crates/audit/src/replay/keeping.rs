@@ -129,7 +129,7 @@ impl Replay {
         said.moves.keys().for_each(|market| _ = books.entry(*market).or_default());
         for (&market, book) in &mut books {
             let sender = self.genesis.pair(market).quote;
-            book.begin_commit(self.time);
+            book.begin_commit(self.time, self.genesis.cancel_wait(market).delay > 1);
             let (at, moves) = said.moves.remove(&market).unwrap_or((self.at, Vec::new()));
             self.at = at;
             let mut moves = moves.into_iter();

@@ -70,6 +70,7 @@ pub struct Naive {
     pub now: Millis,
     pub fence: u64,
     pub down: Option<Reason>,
+    pub has_delay: bool,
 }
 
 fn rests(order: &Placing) -> bool {
@@ -128,11 +129,7 @@ impl Naive {
     }
 
     fn free(&self, offer: &Offer) -> Lots {
-        if offer.is_aside == Some(true) || offer.is_parked {
-            0
-        } else {
-            offer.left - self.held(offer.order.party.order)
-        }
+        if offer.is_parked { 0 } else { offer.left - self.held(offer.order.party.order) }
     }
 
     /// The live offers that are held, or that sweeps have picked.
@@ -149,6 +146,24 @@ impl Naive {
 
     /// Best first.
     fn on_offer(&self, side: Side) -> Vec<Offer> {
+        let mut offers = self.with_free_lots(side);
+        offers.retain(|offer| offer.is_aside != Some(true));
+        offers
+    }
+
+    /// A sweep has no date.
+    fn may_meet(&self, order: &Placing, offer: &Offer) -> bool {
+        let sees_aside = self.has_delay || order.date == Millis::MAX;
+        offer.is_aside != Some(true) || sees_aside && offer.order.party.owner != order.party.owner
+    }
+
+    fn offers_for(&self, order: &Placing) -> Vec<Offer> {
+        let mut offers = self.with_free_lots(order.limit.side.opposite());
+        offers.retain(|offer| self.may_meet(order, offer));
+        offers
+    }
+
+    fn with_free_lots(&self, side: Side) -> Vec<Offer> {
         let mut offers = self.offers.clone();
         offers.retain(|offer| {
             offer.order.limit.side == side
@@ -186,7 +201,7 @@ impl Naive {
     fn walk_near(&self, order: &Placing, lots: Lots, tied: &[Limit]) -> Walk {
         let is_far = |price: Ticks| is_far(order, price, tied);
         let mut walk = Walk { left: lots, ..Walk::default() };
-        for offer in self.on_offer(order.limit.side.opposite()) {
+        for offer in self.offers_for(order) {
             let (Party { order: maker, owner }, price) =
                 (offer.order.party, offer.order.limit.price);
             if walk.left == 0
@@ -248,7 +263,9 @@ impl Naive {
     fn displace(&mut self, taker: &Placing, offer: ActionId) {
         let at = self.find(offer).unwrap();
         self.offers[at].is_aside = Some(true);
-        self.waiters.iter_mut().for_each(|waiter| waiter.holds.retain(|hold| hold.0 != offer));
+        self.waiters
+            .iter_mut()
+            .for_each(|waiter| waiter.holds.retain(|hold| hold.0 != offer || self.has_delay));
         self.rule(&self.offers[at].order.clone(), Ruling::Aside);
         self.rule(taker, Ruling::Passed(offer));
     }
@@ -280,11 +297,8 @@ impl Naive {
         } else {
             Walk { left: lots, ..Walk::default() }
         };
-        let is_offered = |id| {
-            self.on_offer(order.limit.side.opposite())
-                .iter()
-                .any(|offer| offer.order.party.order == id)
-        };
+        let is_offered =
+            |id| self.offers_for(order).iter().any(|offer| offer.order.party.order == id);
         let meets_none = walk.picks.is_empty() && walk.own.is_empty();
         let is_short =
             order.tif == TimeInForce::Fok && walk.left > 0 || order.named.is_some() && meets_none;
@@ -292,7 +306,11 @@ impl Naive {
             _ if walk.is_too_far => Reason::Contended,
             _ if walk.is_stopped => Reason::SelfTrade,
             Some(named) if is_offered(named) => Reason::NotEnoughOffered,
-            Some(named) => match self.live(named).map(|at| self.offers[at].order.limit.side) {
+            Some(named) => match self
+                .live(named)
+                .filter(|at| self.may_meet(order, &self.offers[*at]))
+                .map(|at| self.offers[at].order.limit.side)
+            {
                 Some(side) if side != order.limit.side && self.held(named) > 0 => Reason::Contended,
                 _ if self
                     .find(named)
@@ -412,6 +430,13 @@ impl Naive {
                 if self.live(offer).is_some_and(|at| self.offers[at].is_aside.is_some()) {
                     self.close(offer, Ending::Closed(CloseCause::SelfTrade));
                 }
+            }
+            Entry::Restore { offer, .. }
+                if self.waiters.iter().any(
+                    |it| matches!(it.entry, Entry::Displace { offer: its, .. } if its == offer),
+                ) =>
+            {
+                self.close(offer, Ending::Closed(CloseCause::SelfTrade));
             }
             Entry::Restore { offer, .. } => {
                 let at = self.find(offer);
@@ -600,6 +625,7 @@ impl Naive {
         entry.is_end() && (wait.fence > self.fence || wait.until > self.now)
             || earlier.iter().any(concerns)
             || target(entry)
+                .or(if let Entry::Displace { offer, .. } = entry { Some(*offer) } else { None })
                 .and_then(|id| self.find(id))
                 .is_some_and(|at| self.offers[at].is_aside == Some(true))
     }
@@ -651,14 +677,13 @@ impl Naive {
         let (walk, tied) = self.outlook(at);
         let concerns = |other: &Waiter, own: &ActionId| {
             if !self.waiters[at].entry.is_end() && !walk.picks.is_empty() {
-                return other.holds.iter().any(|hold| hold.0 == *own && hold.1 > 0);
+                return !self.has_delay
+                    && other.holds.iter().any(|hold| hold.0 == *own && hold.1 > 0);
             }
             target(&other.entry) == Some(*own)
                 || other.uses.iter().any(|(_, party)| party.order == *own)
         };
-        let Waiter { wait, .. } = &self.waiters[at];
         self.is_held_back(at)
-            || wait.until > self.now && !walk.own.is_empty()
             || self.held_before(at, &walk).is_some_and(|held| {
                 let holds = self.waiters[..at].iter().flat_map(|earlier| &earlier.holds);
                 holds.filter(|hold| hold.1 > 0).any(|hold| hold.0 == held)
@@ -729,8 +754,7 @@ impl Naive {
         };
         let hidden = if sweep.legs[0].named.is_empty() { self.hidden() } else { Vec::new() };
         let walk = self.walk_near(&as_order(&sweep.legs[0]), sweep.legs[0].lots, &hidden);
-        let has_aside = self.offers.iter().any(|offer| offer.is_aside == Some(true));
-        let is_plain = !has_aside && sweep.legs.len() == 1 && !has_rival && self.down.is_none();
+        let is_plain = sweep.legs.len() == 1 && !has_rival && self.down.is_none();
         let Swept::Picked(picks, own) = swept else {
             return assert!(!is_plain || walk.left > 0, "it could have filled");
         };

@@ -57,8 +57,7 @@ fn so_does_one_that_ends_a_pile_of_its_owners_offers() {
     let (events, _) = drain(&mut rig, events);
     assert_eq!(ruling(&events, PILE + 1), Some(Ruling::Ended(Ending::Ran)));
     assert_eq!(rig.book.best(Side::Sell), None);
-    let displace = |number| Entry::Displace { market: MARKET, side: Side::Sell, offer: id(number) };
-    (1..=PILE).for_each(|number| _ = rig.enter(Side::Buy, &displace(number), 0));
+    (1..=PILE).for_each(|number| _ = rig.displace(Side::Sell, number));
     assert_eq!(rig.book.offers(Side::Sell), 0);
 }
 

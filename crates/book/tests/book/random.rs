@@ -258,6 +258,7 @@ impl Run {
         (0..3).for_each(|_| self.advance(3_000, 3));
         while let Some((side, offer)) = self.passed.pop() {
             self.enter(Side::Buy, Entry::Displace { market: MARKET, side, offer });
+            self.enter(Side::Sell, Entry::Restore { market: MARKET, side, offer });
             (0..3).for_each(|_| self.advance(3_000, 3));
         }
         assert_eq!(self.rig.book.waiters(), 0);
@@ -286,6 +287,8 @@ fn it_does_what_a_naive_exchange_does_and_so_does_its_restored_twin() {
     let seen = RefCell::new(BTreeMap::<String, usize>::new());
     for_each_seed(1_000, |seed| {
         let mut run = Run::new(seed);
+        run.naive.has_delay = seed % 3 == 0;
+        run.rig.book.set_delayed(run.naive.has_delay);
         run.advance(0, 0);
         (0..300).for_each(|_| run.step());
         run.finish();

@@ -113,6 +113,13 @@ impl Rig {
         self.enter(order.limit.side, &place(order), 0)
     }
 
+    /// Ends an offer that is aside.
+    pub fn displace(&mut self, side: Side, offer: u64) -> Vec<Event> {
+        let (market, offer) = (MARKET, id(offer));
+        self.enter(Side::Buy, &Entry::Displace { market, side, offer }, 0);
+        self.enter(Side::Sell, &Entry::Restore { market, side, offer }, 0)
+    }
+
     pub fn sweep(&mut self, sweep: Sweeping) -> (Ticket, Vec<Event>) {
         let events = self.enter(Side::Sell, &Entry::Sweep(Box::new(sweep)), 0);
         (Ticket { side: Side::Sell, number: self.entered }, events)

@@ -71,23 +71,6 @@ fn an_end_waits_for_an_edit_that_came_before_its_fence_but_for_none_after() {
 }
 
 #[test]
-fn so_it_does_for_a_self_trade_that_waits_however_many_own_offers_are_in_its_way() {
-    for own in [1, 1_100] {
-        let mut rig = book_of(&[order(1, 1, (Sell, 101, 5))]);
-        (10..10 + own).for_each(|number| _ = rig.place(order(number, 2, (Sell, 100, 1))));
-        let (first, second) = (rig.ticket(Sell), rig.ticket(Buy));
-        rig.call(|book, now| book.enter(first, &end(1), Wait { fence: 1, until: 50 }, now));
-        let bid = place(ioc(2, 2, (Buy, 101, 5)));
-        rig.call(|book, now| book.enter(second, &bid, Wait { fence: 0, until: 60 }, now));
-        let events = [20, 50, 60, 60].map(|now| {
-            rig.now = now;
-            rig.pass(1)
-        });
-        assert_eq!(trades(&events.concat()), [(2, 1, 5)]);
-    }
-}
-
-#[test]
 fn a_maker_that_moves_both_quotes_past_its_spread_keeps_both() {
     for tif in [TimeInForce::Gtc, TimeInForce::PostOnly] {
         let mut rig = book_of(&[order(1, 1, (Buy, 99, 5)), order(2, 1, (Sell, 101, 5))]);
@@ -305,31 +288,32 @@ fn a_sweep_can_take_an_offer_that_a_self_trade_has_passed_until_the_sender_has_h
         let mut rig = book_of(&[order(1, 1, (side.opposite(), 100, 5))]);
         rig.place(Placing { tif, ..order(2, 1, (side, 100, 1)) });
         assert_eq!(trades(&rig.place(ioc(3, 2, (side, 100, 5)))), []);
-        let displace = Entry::Displace { market: MARKET, side: side.opposite(), offer: id(1) };
-        (!is_in_time).then(|| rig.enter(Buy, &displace, 0));
+        (!is_in_time).then(|| rig.displace(side.opposite(), 1));
         let (sweep, events) = rig.sweep(sweeping(order(4, 2, (side, 100, 5)), 0));
         assert_eq!(outcome(&events, sweep), Some(if is_in_time { "picked" } else { "refused" }));
     }
 }
 
 #[test]
-fn a_self_trade_waits_for_the_markets_delay_however_many_wait_and_other_orders_do_not() {
+fn with_a_delay_any_other_owner_can_take_it_until_that_is_over_and_the_self_trade_keeps_its_turn() {
     let mut rig = book_of(&[order(1, 1, (Sell, 100, 5)), order(2, 2, (Sell, 101, 5))]);
-    let mut enter = |side, entry: Entry| {
-        let ticket = rig.ticket(side);
-        (
-            ticket,
-            rig.call(|book, now| book.enter(ticket, &entry, Wait { fence: 0, until: 900 }, now)),
-        )
+    rig.call(|book, _| book.set_delayed(true));
+    let wait = Wait { fence: 0, until: 900 };
+    let enter = |rig: &mut Rig, entry: Entry| {
+        let ticket = rig.ticket(Sell);
+        (ticket, rig.call(|book, now| book.enter(ticket, &entry, wait, now)))
     };
-    let (sweep, events) = enter(Sell, Entry::Sweep(sweeping(order(3, 1, (Buy, 101, 1)), 0).into()));
-    assert_eq!(outcome(&events, sweep), Some("waits"));
-    (10..1_100).for_each(|number| _ = enter(Buy, place(ioc(number, 1, (Buy, 101, 1)))));
-    assert_eq!(trades(&enter(Buy, place(ioc(4, 3, (Buy, 101, 2)))).1), [(4, 1, 2)]);
+    let (sweep, events) =
+        enter(&mut rig, Entry::Sweep(sweeping(order(3, 1, (Buy, 101, 1)), 0).into()));
+    assert_eq!(outcome(&events, sweep), Some("waits"), "a sweep is no quicker way out");
+    assert_eq!(trades(&rig.place(ioc(4, 1, (Buy, 101, 1)))), [(4, 2, 1)]);
+    let (market, side, offer) = (MARKET, Sell, id(1));
+    enter(&mut rig, Entry::Restore { market, side, offer });
+    rig.enter(Buy, &Entry::Displace { market, side, offer }, 0);
+    assert_eq!(trades(&rig.place(ioc(5, 3, (Buy, 101, 2)))), [(5, 1, 2)]);
     rig.now = rig.book.next_timer().unwrap();
-    let events = rig.pass(0);
-    assert_eq!((rig.now, ruling(&events, 1)), (900, Some(Ruling::Aside)));
-    assert_eq!(trades(&events)[0], (10, 2, 1));
+    let closed = Ruling::Ended(Ending::Closed(CloseCause::SelfTrade));
+    assert_eq!((rig.now, ruling(&rig.pass(0), 1)), (900, Some(closed)));
 }
 
 #[test]

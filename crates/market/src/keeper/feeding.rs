@@ -180,7 +180,9 @@ impl Exchange {
                 let (book, wait) =
                     (BookId { sender, market: entry.market() }, self.wait_of(ticket, &entry));
                 self.keeper.fills.begin_arrival((sender, ticket), &entry);
-                self.keeper.call(book, None).enter(ticket, &entry, wait, now);
+                let called = self.keeper.call(book, None);
+                called.set_delayed(self.cx.genesis.cancel_wait(book.market).delay > 1);
+                called.enter(ticket, &entry, wait, now);
                 self.keeper.kept(book).moves.push(Move::Entered(ticket, entry));
             }
             Queued::Heard(question) => {
@@ -200,7 +202,7 @@ impl Exchange {
         }
     }
 
-    /// What an entry must wait for, if it is an end (D10) or proves to be a self-trade (D8). A delay of 1 ms adds nothing.
+    /// What an entry must wait for, if it is an end (D10) or a sweep that meets an own offer (D8). A delay of 1 ms adds nothing.
     ///
     /// No market can turn the fence off. A member here reads a bid before it is ordered here, and would
     /// cancel first.

@@ -35,6 +35,8 @@ pub struct Call {
     pub is_displaced: bool,
     /// Whether it may hold what it would take at one moment, and run at a later one (D12).
     pub may_hold: bool,
+    /// Whether others may still take its order for a time, once one of its owner's has passed it (D8).
+    pub may_stay: bool,
 }
 
 /// The lots that a taker has had of a maker, at a price.
@@ -44,6 +46,7 @@ pub type Trades = BTreeMap<(usize, usize, Ticks), Lots>;
 struct Progress {
     has_run: bool,
     has_held: bool,
+    has_rested: bool,
     cap: Lots,
     left: Lots,
     /// With what the orders that it replaced had filled.
@@ -76,13 +79,16 @@ impl Judge<'_> {
 
     /// The offers with free lots that `taker` crosses, best first.
     fn offers_for(&self, state: &Instant, taker: usize) -> Vec<usize> {
-        let Placed { limit, named, .. } = self.order(taker);
+        let Placed { limit, named, tif, .. } = self.order(taker);
+        let sees_passed =
+            |offer| *tif != PostOnly && !state.each[taker].has_rested && !self.is_own(taker, offer);
         let fits = |offer: &usize| {
             let theirs = self.order(*offer).limit;
             theirs.side != limit.side
                 && limit.side.accepts(limit.price, theirs.price)
                 && named.is_none_or(|named| named == *offer)
                 && state.free(*offer) > 0
+                && (!state.each[*offer].is_displaced || sees_passed(*offer))
         };
         let mut offers = Vec::from_iter(state.book.iter().copied().filter(fits));
         offers.sort_by_key(|offer| {
@@ -179,6 +185,7 @@ impl Judge<'_> {
             return None;
         } else if matches!(order.tif, Gtc | PostOnly) {
             state.book.push(call);
+            state.each[call].has_rested = true;
         } else {
             state.each[call].left = 0;
         }
@@ -187,8 +194,9 @@ impl Judge<'_> {
 
     fn meet(&self, state: &mut Instant, taker: usize, maker: usize) -> Option<()> {
         if self.is_own(taker, maker) {
-            (state.each[maker].left, state.each[maker].is_displaced) = (0, true);
-            return self.calls[maker].is_displaced.then_some(());
+            state.each[maker].left *= Lots::from(self.calls[maker].may_stay);
+            state.each[maker].is_displaced = true;
+            return (self.calls[maker].is_displaced || self.calls[maker].may_stay).then_some(());
         }
         let lots = state.free(taker).min(state.free(maker));
         let made = state.to_explain.get_mut(&(taker, maker, self.order(maker).limit.price))?;
@@ -203,7 +211,8 @@ impl Judge<'_> {
     /// Only lots that were held can leave a cross. The newer offer then takes (D16).
     fn uncross(&self, mut state: Instant) -> Option<Instant> {
         loop {
-            let is_crossing = |offer: &usize| state.free(*offer) > 0;
+            let is_crossing =
+                |offer: &usize| state.free(*offer) > 0 && !state.each[*offer].is_displaced;
             let offers = state.book.iter().copied().filter(is_crossing);
             let bests = offers.filter_map(|offer| self.offers_for(&state, offer).first().copied());
             let mut pair = Vec::from_iter(BTreeSet::from_iter(bests));
@@ -259,7 +268,10 @@ impl Judge<'_> {
         let open = Vec::from_iter((0..self.calls.len()).filter(|call| !each[*call].has_run));
         let Some(due) = open.iter().map(|call| self.calls[*call].answered).min() else {
             let is_same = |(call, order): (&Call, &Progress)| {
-                (call.rests, call.is_displaced) == (order.left, order.is_displaced)
+                // One that is wholly taken after it was passed is not closed for that.
+                let is_taken = call.may_stay && order.is_displaced && !call.is_displaced;
+                call.rests == if order.is_displaced { 0 } else { order.left }
+                    && (call.is_displaced == order.is_displaced || is_taken && order.left == 0)
             };
             return state.to_explain.values().all(|lots| *lots == 0)
                 && self.calls.iter().zip(each).all(is_same);
@@ -268,6 +280,17 @@ impl Judge<'_> {
             return false;
         }
         let calls = self.calls;
+        for &offer in state
+            .book
+            .iter()
+            .filter(|offer| state.each[**offer].is_displaced && calls[**offer].is_displaced)
+        {
+            let mut next = state.clone();
+            next.each[offer].left = 0;
+            if self.explains(next) {
+                return true;
+            }
+        }
         open.into_iter().filter(|call| calls[*call].sent <= due).any(|call| {
             let next = [self.run(state.clone(), call), self.hold(&state, call)];
             next.into_iter().flatten().any(|next| self.explains(next))
@@ -291,8 +314,16 @@ impl Instant {
 }
 
 pub fn is_explained(calls: &[Call], trades: &Trades) -> bool {
-    let (has_run, has_held, is_displaced) = Default::default();
-    let new = Progress { has_run, has_held, cap: Lots::MAX, left: 0, filled: 0, is_displaced };
+    let (has_run, has_held, has_rested, is_displaced) = Default::default();
+    let new = Progress {
+        has_run,
+        has_held,
+        has_rested,
+        cap: Lots::MAX,
+        left: 0,
+        filled: 0,
+        is_displaced,
+    };
     let (each, to_explain) = (vec![new; calls.len()], trades.clone());
     let start = Instant { each, book: Vec::new(), holds: Vec::new(), to_explain };
     Judge { calls, tried: BTreeSet::new() }.explains(start)

@@ -1,5 +1,6 @@
 //! Holds calls that race against an instant exchange. No race is left out. The one exception is an edit
-//! that takes, which holds offers from its arrival and runs at its fence (D12).
+//! that takes, which holds offers from its arrival and runs at its fence (D12). A market with a delay has a
+//! second: an offer that its owner's order has passed can be taken for that long (O6).
 //! `SEEDS=A..B` runs other races, and `--nocapture` counts the exceptions.
 
 mod judge;
@@ -22,30 +23,41 @@ fn is_explained_by_edits(calls: &[Call], trades: &Trades) -> bool {
     })
 }
 
-/// Whether only an edit that takes explains a race.
-fn needs_exception(seed: u64) -> bool {
+enum Exception {
+    Edit,
+    OwnOffer,
+}
+
+/// The exception without which nothing explains a race.
+fn needs_exception(seed: u64) -> Option<Exception> {
     let mut race = Race::run(seed);
     let (calls, trades) = (race.calls(), race.trades());
     if is_explained(&calls, &trades) {
-        return false;
+        return None;
+    } else if is_explained_by_edits(&calls, &trades) {
+        return Some(Exception::Edit);
     }
-    if !is_explained_by_edits(&calls, &trades) {
+    let stay = |call: &Call| Call { may_stay: true, ..call.clone() };
+    let staying = Vec::from_iter(calls.iter().map(stay));
+    if !(race.has_delay()
+        && (is_explained(&staying, &trades) || is_explained_by_edits(&staying, &trades)))
+    {
         let calls = String::from_iter(calls.iter().enumerate().map(|call| format!("{call:?}\n")));
         panic!("nothing explains {trades:?} from\n{calls}{}", race.story());
     }
-    true
+    Some(Exception::OwnOffer)
 }
 
 #[test]
 fn races_trade_as_in_an_instant_exchange_but_for_edits_that_take() {
-    let (races, excused) = (AtomicU64::new(0), AtomicU64::new(0));
+    let counts = [(); 3].map(|()| AtomicU64::new(0));
     for_each_seed("0..1000", |seed| {
-        races.fetch_add(1, Relaxed);
-        excused.fetch_add(needs_exception(seed).into(), Relaxed);
+        counts[needs_exception(seed).map_or(2, |it| it as usize)].fetch_add(1, Relaxed);
     });
-    let (races, excused) = (races.into_inner(), excused.into_inner());
-    println!("{excused} of {races} races need an edit that takes");
-    assert!(excused <= races.div_ceil(50));
+    let [edits, own, plain] = counts.map(AtomicU64::into_inner);
+    let races = edits + own + plain;
+    println!("Of {races} races {edits} need an edit that takes, and {own} a delay's own offer");
+    assert!(edits <= races.div_ceil(50));
 }
 
 /// A judge that explained anything would show nothing.

@@ -131,6 +131,10 @@ impl Race {
         open
     }
 
+    pub fn has_delay(&self) -> bool {
+        self.s.genesis.cancel_wait(MarketId(0)).delay > 1
+    }
+
     pub fn calls(&mut self) -> Vec<Call> {
         let open = self.open_orders();
         let call = |Sent { id, at, deed }: &Sent| {
@@ -148,6 +152,7 @@ impl Race {
                 rests: rest.map_or(0, |order| order.limit.lots - order.filled),
                 is_displaced: matches!(self.s.closed(*id), Some((CloseCause::SelfTrade, ..))),
                 may_hold: false,
+                may_stay: false,
             }
         };
         self.sent.iter().map(call).collect()
