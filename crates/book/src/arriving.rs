@@ -7,7 +7,7 @@ use crate::taking::{Halt, Plan, Running};
 use crate::ties::Tied;
 use crate::waiting::{Need, Subject, Waiter};
 use crate::{Book, Event, PATIENCE_MS, VISIT, Wait};
-use harbourline_types::book::{Entry, LEAST_LIFE_TO_HOLD_MS, Placing, Ticket, is_far_from};
+use harbourline_types::book::{Entry, LEAST_LIFE_TO_HOLD_MS, Placing, Ticket};
 use harbourline_types::{Account, ActionId, Lots, Millis, Side};
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ struct Outlook {
     plan: Plan,
     /// The sweeps' picks that it would rather have.
     tied: Vec<Tied>,
-    /// A held offer that it cannot pass: the one that it names, or one that is far better than its price.
+    /// A held offer that it cannot pass: all that there is for it, or one that is far better than its price.
     held: Option<Slot>,
 }
 
@@ -186,13 +186,12 @@ impl Book {
     fn may_be_held_up(&self, arrival: &Arrival, number: u64) -> bool {
         let Some(new) = arrival.entry.placing() else { return false };
         let (side, owner) = (new.limit.side.opposite(), new.party.owner);
-        let is_beyond = |held: Slot| {
-            new.named.is_some() || is_far_from(self.orders[held].price, new.limit.price)
-        };
+        let is_within =
+            |held: Slot| new.limit.side.accepts(new.limit.price, self.orders[held].price);
         self.has_room_for(arrival)
             && (self.state.waiting.last_before(Subject::Owner(side, owner), number).is_some()
                 || !self.state.ties.is_empty()
-                || self.orders.best_held(side).is_some_and(is_beyond))
+                || self.orders.best_held(side).is_some_and(is_within))
     }
 
     fn has_room_for(&self, arrival: &Arrival) -> bool {
@@ -363,7 +362,7 @@ impl Book {
         Some(Outlook { plan, tied, held })
     }
 
-    /// A held offer without which an order would get nothing as a take, or would trade or rest far away.
+    /// A held offer without which an order would end with nothing, or would trade or rest far away.
     fn held_before(&mut self, order: &Order, named: &[ActionId], plan: &Plan) -> Option<Slot> {
         let side = order.side.opposite();
         if self.state.down.is_some() {
@@ -374,6 +373,9 @@ impl Book {
         let held = self.best_held(side)?;
         let worst = match order.rests() && plan.left > 0 {
             true => order.price,
+            false if plan.takes.is_empty() && plan.own.is_empty() && plan.left > 0 => {
+                return order.side.accepts(order.price, self.orders[held].price).then_some(held);
+            }
             false => self.orders[plan.takes.last()?.0].price,
         };
         order.passes_far(self.orders[held].price, worst).then_some(held)

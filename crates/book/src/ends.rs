@@ -3,6 +3,7 @@
 use crate::order::Order;
 use crate::orders::Slot;
 use crate::taking::Running;
+use crate::waiting::Subject;
 use crate::{Book, Event, VISIT};
 use harbourline_types::book::{Ending, Replacing, Ruling, Ticket};
 use harbourline_types::{ActionId, Lots, Reason, Side};
@@ -72,6 +73,9 @@ impl Book {
     pub(crate) fn forget(&mut self, slot: Slot) -> Order {
         self.trim_holds(slot, 0);
         let order = &self.orders[slot];
+        if order.is_filled() {
+            self.state.waiting.unsettle(Subject::Ends(order.side, order.id));
+        }
         if self.state.ties.forget_offer(order) || order.is_aside {
             self.state.waiting.wake_for_sweeps();
         }

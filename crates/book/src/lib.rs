@@ -33,10 +33,10 @@ pub use sweeps::Swept;
 use arriving::Arrival;
 use dead::Dead;
 use harbourline_types::book::{Entry, Pick, Picks, Ruling, Ticket};
-use harbourline_types::{ActionId, MarketId, Millis, Reason, Side, Ticks, limits};
+use harbourline_types::{Account, ActionId, MarketId, Millis, Reason, Side, Ticks, limits};
 use orders::Orders;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use taking::Running;
 use ties::Ties;
 use waiting::Waiting;
@@ -105,6 +105,8 @@ struct State {
     waiting: Waiting,
     dead: Dead,
     ties: Ties,
+    /// A time, and the offers that each owner's large foks have met at that.
+    foks: (Millis, BTreeMap<Account, usize>),
     events: VecDeque<Event>,
     /// Those that the caller has yet to count.
     looks: usize,
@@ -124,6 +126,7 @@ impl Book {
             waiting: Waiting::default(),
             dead: Dead::default(),
             ties: Ties::default(),
+            foks: Default::default(),
             events: VecDeque::new(),
             looks: 0,
         };

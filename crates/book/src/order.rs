@@ -43,10 +43,13 @@ pub struct Order {
     pub is_aside: bool,
     /// It has been so, if only for a time.
     pub was_passed: bool,
-    /// It came to rest while the book was down, and has yet to cross since.
-    pub is_untried: bool,
-    /// It has crossed then, and is out of its queue until its turn to take.
+    /// Any other owner may take it meanwhile, since its market has a delay.
+    pub stays: bool,
+    /// It came to rest while the book was down.
+    pub is_late: bool,
+    /// It is out of its queue until its turn to take, which happens only once.
     pub is_parked: bool,
+    pub was_parked: bool,
 }
 
 /// Sorts a side's prices, best first.
@@ -85,7 +88,9 @@ impl Order {
             is_unmarked: false,
             is_aside: false,
             was_passed: false,
-            is_untried: false,
+            stays: false,
+            is_late: false,
+            was_parked: false,
             is_parked: false,
         };
         Order { expires_at: placing.expires_at.filter(|_| order.rests()).unwrap_or(NEVER), ..order }

@@ -17,12 +17,16 @@ use harbourline_types::book::{Ending, Ruling, Ticket};
 use harbourline_types::{Account, ActionId, CloseCause, Millis, Side};
 
 impl Book {
-    pub(crate) fn pass(&mut self, taker: &Order, slot: Slot) {
+    /// The offer `stays` for others only if an arriving order has passed it. In a cross, some that rest
+    /// would have the first right to it.
+    pub(crate) fn pass(&mut self, taker: &Order, slot: Slot, stays: bool) {
         self.state.looks += VISIT;
-        if !self.state.has_delay {
+        if !stays {
             self.trim_holds(slot, 0);
         }
-        self.orders.change(slot, |offer| (offer.is_aside, offer.was_passed) = (true, true));
+        self.orders.change(slot, |offer| {
+            (offer.is_aside, offer.was_passed, offer.stays) = (true, true, stays)
+        });
         let offer = self.orders[slot];
         self.rule(&offer, Ruling::Aside);
         self.rule(taker, Ruling::Passed(offer.id));
@@ -30,15 +34,15 @@ impl Book {
 
     /// Whether `order` may take lots of `offer` that are free, whether or not it is aside.
     pub(crate) fn may_meet(&self, order: &Order, offer: &Order) -> bool {
-        !offer.is_aside || offer.owner != order.owner && (self.state.has_delay || order.is_sweep())
+        !offer.is_aside || offer.owner != order.owner && (offer.stays || order.is_sweep())
     }
 
-    /// The offers that `order` may meet, best first. It looks past a portion of its owner's that are aside.
+    /// The offers that `order` may meet, best first. It looks past a portion of others that are aside.
     pub(crate) fn offers_for(&self, order: &Order) -> impl Iterator<Item = Slot> {
-        let (side, mut own) = (order.side.opposite(), 0);
+        let (side, mut passed) = (order.side.opposite(), 0);
         let aside = self.orders.aside(side).take_while(move |slot| {
-            own += usize::from(self.orders[*slot].owner == order.owner);
-            own <= PORTION && (self.state.has_delay || order.is_sweep())
+            passed += usize::from(!self.may_meet(order, &self.orders[*slot]));
+            passed <= PORTION && (self.state.has_delay || order.is_sweep())
         });
         let mut aside = aside.filter(|slot| self.may_meet(order, &self.orders[*slot])).peekable();
         let mut queue = self.orders.queue(side).peekable();

@@ -3,9 +3,9 @@
 use crate::order::{Order, level};
 use crate::orders::{Slot, place};
 use crate::{Book, CALL, Event, PORTION, VISIT};
-use harbourline_types::book::{Ending, Pick, Picks, Ruling, Ticket};
+use harbourline_types::book::{Ending, FOK_SHARE, LARGE_FOK, Pick, Picks, Ruling, Ticket};
 use harbourline_types::{
-    ActionId, CloseCause, KeyMark, Lots, Millis, Reason, Side, Ticks, TimeInForce,
+    Account, ActionId, CloseCause, KeyMark, Lots, Millis, Reason, Side, Ticks, TimeInForce,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -138,7 +138,7 @@ impl Book {
         };
         if ruling == Ruling::Rests && !order.is_filled() {
             (order.rank, order.since) = (self.next_number(), self.seniority(order));
-            order.is_untried = self.state.down.is_some();
+            order.is_late = self.state.down.is_some();
             self.orders.insert(*order);
         }
         self.rule(order, ruling);
@@ -156,16 +156,24 @@ impl Book {
             Ok(()) if !self.can_take(order) => return Some(Ruling::Rests),
             Ok(()) => {}
         }
+        if order.tif == TimeInForce::Fok && self.has_had_its_foks(&order.owner) {
+            return refused(Reason::Contended);
+        }
         let hidden = named.is_empty().then(|| self.best_hidden(order.side.opposite())).flatten();
         let plan = self.plan(order, named, hidden);
         if plan.halt == Some(Halt::DeadOffers) {
             return None;
-        } else if let Err(reason) = self.check(order, named, &plan) {
+        }
+        let met = plan.takes.len() + plan.own.len();
+        if order.tif == TimeInForce::Fok && met >= LARGE_FOK {
+            *self.state.foks.1.entry(order.owner).or_default() += met;
+        }
+        if let Err(reason) = self.check(order, named, &plan) {
             return refused(reason);
         }
         let picks = self.pick(order, &plan);
         self.emit_picks(order, picks);
-        plan.own.iter().for_each(|slot| self.pass(order, *slot));
+        plan.own.iter().for_each(|slot| self.pass(order, *slot, self.state.has_delay));
         match plan.halt {
             Some(Halt::FarOffer) => refused(Reason::Contended),
             Some(Halt::OwnOffer(_)) => Some(Ruling::Ended(Ending::Closed(CloseCause::SelfTrade))),
@@ -175,17 +183,28 @@ impl Book {
         }
     }
 
+    fn has_had_its_foks(&mut self, owner: &Account) -> bool {
+        let (time, met) = &mut self.state.foks;
+        if std::mem::replace(time, self.state.now) != self.state.now {
+            met.clear();
+        }
+        met.get(owner).is_some_and(|met| *met >= FOK_SHARE)
+    }
+
     pub(crate) fn check_admissible(&mut self, order: &Order) -> Result<(), Reason> {
         let other = order.side.opposite();
         // While the book is down, orders from before this one's date may be yet to come.
-        let would_take = |offer: &Order| {
-            order.side.accepts(order.price, offer.price) && self.state.down.is_none()
+        let would_take = || {
+            let mut offers = self.offers_for(order).map(|slot| &self.orders[slot]).take(PORTION);
+            let best =
+                offers.find(|offer| !self.is_dead(offer)).filter(|_| self.state.down.is_none());
+            best.is_some_and(|offer| order.side.accepts(order.price, offer.price))
         };
         if order.expires_at <= self.state.now {
             Err(Reason::Expired)
         } else if order.tif != TimeInForce::PostOnly {
             self.state.down.filter(|_| !order.rests()).map_or(Ok(()), Err)
-        } else if self.orders.best(other).is_some_and(|best| would_take(&self.orders[best])) {
+        } else if would_take() {
             Err(Reason::WouldTake)
         } else if self.state.down.is_none()
             && self.best_hidden(other).is_some_and(|hidden| order.passes_far(hidden, order.price))

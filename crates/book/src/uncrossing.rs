@@ -1,7 +1,7 @@
 //! Clears a book whose best bid and ask cross, since lots have come back or it has been down (D16).
 //!
-//! The later of the two takes. Orders that came to rest while the book was down do so in the order of their
-//! dates, as if it had been up: each is first *parked*, out of its queue, and they come back earliest first.
+//! The later of the two takes. Where either came to rest while the book was down, they do so in the order of
+//! their dates, as if it had been up: each is first *parked*, out of its queue, and they come back earliest first.
 
 use crate::orders::Slot;
 use crate::{Book, CALL, Event, PORTION};
@@ -35,14 +35,14 @@ impl Book {
         };
         self.emit(Event::Uncrosses);
         let (taker, offer) = (self.orders[later], self.orders[earlier]);
-        if taker.is_untried {
-            self.orders.change(later, |order| (order.is_untried, order.is_parked) = (false, true));
+        if (taker.is_late || offer.is_late) && !taker.was_parked {
+            self.orders.change(later, |order| (order.was_parked, order.is_parked) = (true, true));
         } else if taker.tif == TimeInForce::PostOnly {
             self.close(later, Ending::Closed(CloseCause::WouldTake));
         } else if taker.owner != offer.owner {
             self.take_across(later);
         } else if self.may_end(&taker, &offer) {
-            self.pass(&taker, earlier);
+            self.pass(&taker, earlier, false);
         } else {
             self.close(later, Ending::Closed(CloseCause::SelfTrade));
         }

@@ -152,6 +152,16 @@ impl Waiting {
         self.wake_between(Need::Fence(0), Need::Fence(fence));
     }
 
+    /// Has the first waiter with this subject let go of what it holds, and look again.
+    pub fn unsettle(&mut self, subject: Subject) {
+        let Some(number) = self.after(subject, 0).next() else { return };
+        if let Some(waiter) = self.waiters.get_mut(&number).filter(|it| !it.holding.is_empty()) {
+            // One that has two needs is looked at anew.
+            waiter.needs.push(Need::Sweeps);
+            self.due.insert(waiter.turn(number));
+        }
+    }
+
     pub fn wake_for_sweeps(&mut self) {
         self.wake_between(Need::Sweeps, Need::Sweeps);
     }

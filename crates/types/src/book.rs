@@ -345,6 +345,11 @@ pub enum Move {
 /// could hide the best offers at no risk.
 pub const LEAST_LIFE_TO_HOLD_MS: Millis = 4_500;
 
+/// A fok that meets this many offers is *large*. Once an owner's large foks have met [`FOK_SHARE`] offers of
+/// one book in a commit, its others are refused as contended, since one that fails costs it nothing (D24).
+pub const LARGE_FOK: usize = 32;
+pub const FOK_SHARE: usize = 1_000;
+
 /// Whether `price` is over 5% from that of a `hidden` offer: one that a sweep has picked, or that a waiting
 /// order holds. No order passes it to trade or rest at such a price, or anyone could hide a book at no risk.
 pub fn is_far_from(hidden: Ticks, price: Ticks) -> bool {

@@ -3,7 +3,8 @@
 //! Picks are made one at a time as the keeper states them, since it may spread an order over commits.
 
 use super::offers::{Offer, Offers};
-use harbourline_types::book::{Ending, Pick, Replacing, Ruling, Stop};
+use crate::Map;
+use harbourline_types::book::{Ending, FOK_SHARE, LARGE_FOK, Pick, Replacing, Ruling, Stop};
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{
     Account, ActionId, CloseCause, KeyMark, Lots, Millis, Reason, Side, TimeInForce,
@@ -24,6 +25,8 @@ pub struct Matching {
     pub rulings: Vec<(Offer, Ruling)>,
     /// The offers that have been set aside, until their holds are cut.
     pub passed: Vec<ActionId>,
+    /// The offers that each owner's large foks have met at this time (D24).
+    foks: Map<Account, usize>,
 }
 
 /// What an order would do now, if it could trade.
@@ -43,6 +46,11 @@ pub struct Plan {
 pub fn may_end(taker: &Offer, own: &Offer) -> bool {
     let signer = taker.order.signer;
     signer == KeyMark::OWNER || signer == own.order.signer && !own.is_disowned
+}
+
+/// D16.
+fn must_park(later: &Offer, earlier: &Offer) -> bool {
+    (later.is_late || earlier.is_late) && !later.was_parked
 }
 
 fn refused(reason: Reason) -> Ending {
@@ -70,7 +78,9 @@ impl Matching {
     }
 
     pub fn expire(&mut self, now: Millis) {
-        self.now = now;
+        if std::mem::replace(&mut self.now, now) != now {
+            self.foks.clear();
+        }
         while let Some(id) = self.offers.first_expired(now) {
             self.end(&id, Ending::Closed(CloseCause::Expired));
         }
@@ -92,7 +102,7 @@ impl Matching {
     }
 
     /// Why an order can do nothing at all.
-    fn bar(&self, order: &Offer) -> Option<Reason> {
+    fn bar(&mut self, order: &Offer) -> Option<Reason> {
         match order.order.tif {
             _ if self.has_expired(order) => Some(Reason::Expired),
             TimeInForce::PostOnly => match self.offers.within(order).next() {
@@ -100,8 +110,7 @@ impl Matching {
                 _ => self.rests_too_far(order).then_some(Reason::Contended),
             },
             _ if self.down.is_some() => self.down.filter(|_| !order.may_rest()),
-            TimeInForce::Fok if self.goes_too_far(order) => Some(Reason::Contended),
-            TimeInForce::Fok => self.bar_to_whole(&self.plan(order)),
+            TimeInForce::Fok => self.bar_to_fok(order),
             _ if order.order.named.is_none() => None,
             _ => self.offers.within(order).next().is_none().then_some(Reason::NotEnoughOffered),
         }
@@ -112,13 +121,21 @@ impl Matching {
         rests && self.down.is_none() && self.offers.is_too_far(order, order.price())
     }
 
-    fn goes_too_far(&self, order: &Offer) -> bool {
+    fn bar_to_fok(&mut self, order: &Offer) -> Option<Reason> {
+        let owner = order.order.party.owner;
+        if self.foks.get(&owner).is_some_and(|met| *met >= FOK_SHARE) {
+            return Some(Reason::Contended);
+        }
         let plan = self.plan(order);
-        let met = plan.takes.len() + plan.own.len() + usize::from(plan.is_cut_short);
-        self.offers
-            .within(order)
-            .take(met)
-            .any(|offer| self.offers.is_too_far(order, offer.price()))
+        let met = plan.takes.len() + plan.own.len();
+        let mut offers = self.offers.within(order).take(met + usize::from(plan.is_cut_short));
+        let far = offers.position(|offer| self.offers.is_too_far(order, offer.price()));
+        drop(offers);
+        let met = far.unwrap_or(met - usize::from(plan.is_blocked));
+        if met >= LARGE_FOK {
+            *self.foks.entry(owner).or_default() += met;
+        }
+        far.map(|_| Reason::Contended).or(self.bar_to_whole(&plan))
     }
 
     pub fn bar_to_whole(&self, plan: &Plan) -> Option<Reason> {
@@ -223,7 +240,7 @@ impl Matching {
                 }
                 Some(maker) if !taker.is_owners(&maker) => return,
                 Some(own) if may_end(&taker, &own) => {
-                    self.pass(&taker, &own);
+                    self.pass(&taker, &own, self.offers.has_delay);
                     continue;
                 }
                 Some(_) => Ruling::Ended(Ending::Closed(CloseCause::SelfTrade)),
@@ -232,9 +249,9 @@ impl Matching {
                 None => Ruling::Ended(Ending::Ran),
             };
             if ruling == Ruling::Rests {
-                let is_untried = self.down.is_some();
-                let since = if is_untried { taker.order.date.min(self.now) } else { self.now };
-                self.offers.rest(Offer { since, is_untried, ..taker });
+                let is_late = self.down.is_some();
+                let since = if is_late { taker.order.date.min(self.now) } else { self.now };
+                self.offers.rest(Offer { since, is_late, ..taker });
                 self.offers.change(&taker.id(), |_| ());
             }
             self.rulings.push((taker, ruling));
@@ -243,8 +260,10 @@ impl Matching {
     }
 
     /// D8.
-    fn pass(&mut self, taker: &Offer, own: &Offer) {
-        self.offers.change(&own.id(), |own| (own.is_aside, own.was_passed) = (true, true));
+    fn pass(&mut self, taker: &Offer, own: &Offer, stays: bool) {
+        self.offers.change(&own.id(), |own| {
+            (own.is_aside, own.was_passed, own.stays) = (true, true, stays)
+        });
         self.passed.push(own.id());
         self.rulings.extend([(*own, Ruling::Aside), (*taker, Ruling::Passed(own.id()))]);
     }
@@ -268,12 +287,12 @@ impl Matching {
     /// Takes a step that makes no pick, if the next is such a one.
     pub fn uncross(&mut self) {
         let Some([later, earlier]) = self.cross() else { return self.offers.unpark() };
-        if later.is_untried {
+        if must_park(&later, &earlier) {
             self.offers.park(&later);
         } else if later.order.tif == TimeInForce::PostOnly {
             self.end(&later.id(), Ending::Closed(CloseCause::WouldTake));
         } else if later.is_owners(&earlier) && may_end(&later, &earlier) {
-            self.pass(&later, &earlier);
+            self.pass(&later, &earlier, false);
         } else if later.is_owners(&earlier) {
             self.end(&later.id(), Ending::Closed(CloseCause::SelfTrade));
         }
@@ -284,7 +303,8 @@ impl Matching {
         let [taker, maker] = match self.taker {
             Some(taker) => [taker, *self.offers.within(&taker).next()?],
             None => self.cross().filter(|[later, earlier]| {
-                let may_take = !later.is_untried && later.order.tif != TimeInForce::PostOnly;
+                let may_take =
+                    !must_park(later, earlier) && later.order.tif != TimeInForce::PostOnly;
                 self.down.is_none() && may_take && !later.is_owners(earlier)
             })?,
         };

@@ -186,6 +186,9 @@ impl Book {
         let is_hindered = |order: Offer| {
             self.sweeps.are_in_the_way(&order, time)
                 || self.matching.offers.is_too_far(&order, order.price())
+                || self.matching.offers.hides_from(&order)
+                    && self.matching.plan(&order).takes.is_empty()
+                    && !order.may_rest()
                 || order.order.named.as_ref().is_some_and(is_needed)
                 || self.matching.plan(&order).own.iter().any(is_needed)
         };

@@ -32,10 +32,13 @@ pub struct Offer {
     /// Whether an order of its owner's has set it aside, now and ever (D8).
     pub is_aside: bool,
     pub was_passed: bool,
-    /// Whether it came to rest while the book was down and has yet to cross, and whether it waits for its
-    /// turn to take (D16).
-    pub is_untried: bool,
+    /// Whether any other owner may take it meanwhile.
+    pub stays: bool,
+    /// Whether it came to rest while the book was down, and whether it waits for its turn to take, now and
+    /// ever (D16).
+    pub is_late: bool,
     pub is_parked: bool,
+    pub was_parked: bool,
     /// The part of `unsettled` that sweeps have picked.
     pub tied: Lots,
 }
@@ -43,7 +46,8 @@ pub struct Offer {
 impl Offer {
     pub fn new(order: Placing, arrival: u64, number: u64) -> Offer {
         let (picked, unsettled, held, rank, is_disowned) = Default::default();
-        let (is_aside, was_passed, is_untried, is_parked, tied) = Default::default();
+        let (is_aside, was_passed, stays, is_late, is_parked, was_parked, tied) =
+            Default::default();
         let counted = order.counted;
         Offer {
             order,
@@ -58,7 +62,9 @@ impl Offer {
             is_disowned,
             is_aside,
             was_passed,
-            is_untried,
+            stays,
+            is_late,
+            was_parked,
             is_parked,
             tied,
         }
@@ -188,7 +194,7 @@ impl Offers {
 
     pub fn park(&mut self, offer: &Offer) {
         self.parked.insert((offer.since, offer.rank), offer.id());
-        self.change(&offer.id(), |offer| (offer.is_untried, offer.is_parked) = (false, true));
+        self.change(&offer.id(), |offer| (offer.was_parked, offer.is_parked) = (true, true));
     }
 
     pub fn has_parked(&self) -> bool {
@@ -206,6 +212,12 @@ impl Offers {
         self.queues[side as usize].values().next().map(|id| &self.all[id])
     }
 
+    /// Whether lots that are tied or held are within the limit of `taker`.
+    pub fn hides_from(&self, taker: &Offer) -> bool {
+        let best = self.hidden[taker.side().opposite() as usize].values().next();
+        best.is_some_and(|best| taker.side().accepts(taker.price(), *best))
+    }
+
     /// Whether `price` is far worse for `taker` than that of an offer which is tied or held (D12, D15).
     pub fn is_too_far(&self, taker: &Offer, price: Ticks) -> bool {
         let best = self.hidden[taker.side().opposite() as usize].values().next();
@@ -217,15 +229,15 @@ impl Offers {
     pub fn within<'a>(&'a self, taker: &'a Offer) -> impl Iterator<Item = &'a Offer> {
         let (named, side) = (taker.order.named, taker.side().opposite() as usize);
         // A sweep's leg has no arrival.
-        let sees_aside =
-            taker.arrival == 0 || self.has_delay && taker.order.tif != TimeInForce::PostOnly;
-        let may_meet =
-            move |offer: &&Offer| !offer.is_aside || sees_aside && !taker.is_owners(offer);
+        let is_sweep = taker.arrival == 0;
+        let may_meet = move |offer: &&Offer| {
+            !offer.is_aside || (is_sweep || offer.stays) && !taker.is_owners(offer)
+        };
         let all = |ids: &'a BTreeMap<_, ActionId>| ids.values().map(|id| &self.all[id]);
-        let mut own = 0;
+        let mut passed = 0;
         let aside = all(&self.aside[side]).take_while(move |offer| {
-            own += usize::from(taker.is_owners(offer));
-            sees_aside && own <= MAX_TRADES
+            passed += usize::from(!may_meet(offer));
+            (is_sweep || self.has_delay) && passed <= MAX_TRADES
         });
         let (mut aside, mut queue) =
             (aside.filter(may_meet).peekable(), all(&self.queues[side]).peekable());

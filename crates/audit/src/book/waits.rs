@@ -133,7 +133,7 @@ impl Waits {
 
     /// After a reduction, or once it is aside, the latest holders lose what is no longer there.
     pub fn cut_holds(&mut self, id: ActionId, book: &mut Matching) {
-        let is_hidden = book.is_aside(&id) && !book.offers.has_delay;
+        let is_hidden = book.offers.get(&id).is_some_and(|offer| offer.is_aside && !offer.stays);
         book.offers.change(&id, |offer| {
             for (_, need) in self.needs.range_mut((id, 0)..=(id, u64::MAX)).rev() {
                 if let Need::Holds(lots) = need {

@@ -20,7 +20,9 @@ struct Offer {
     is_marked: bool,
     since: Millis,
     /// Whether it came to rest while the book was down, and whether it waits for its turn to take.
-    is_untried: bool,
+    is_late: bool,
+    was_parked: bool,
+    stays: bool,
     is_parked: bool,
     /// `None` until an order of its owner's has passed it.
     is_aside: Option<bool>,
@@ -153,7 +155,7 @@ impl Naive {
 
     /// A sweep has no date.
     fn may_meet(&self, order: &Placing, offer: &Offer) -> bool {
-        let sees_aside = self.has_delay || order.date == Millis::MAX;
+        let sees_aside = offer.stays || order.date == Millis::MAX;
         offer.is_aside != Some(true) || sees_aside && offer.order.party.owner != order.party.owner
     }
 
@@ -260,12 +262,12 @@ impl Naive {
         self.expected.extend((!picks.picks.is_empty()).then_some(Event::Picked(picks)));
     }
 
-    fn displace(&mut self, taker: &Placing, offer: ActionId) {
+    fn displace(&mut self, taker: &Placing, offer: ActionId, stays: bool) {
         let at = self.find(offer).unwrap();
-        self.offers[at].is_aside = Some(true);
+        (self.offers[at].is_aside, self.offers[at].stays) = (Some(true), stays);
         self.waiters
             .iter_mut()
-            .for_each(|waiter| waiter.holds.retain(|hold| hold.0 != offer || self.has_delay));
+            .for_each(|waiter| waiter.holds.retain(|hold| hold.0 != offer || stays));
         self.rule(&self.offers[at].order.clone(), Ruling::Aside);
         self.rule(taker, Ruling::Passed(offer));
     }
@@ -273,7 +275,7 @@ impl Naive {
     fn refusal(&self, order: &Placing) -> Option<Reason> {
         let Limit { side, price, .. } = order.limit;
         let would_take = self
-            .on_offer(side.opposite())
+            .offers_for(order)
             .first()
             .is_some_and(|best| side.accepts(price, best.order.limit.price) && self.down.is_none());
         match order.tif {
@@ -329,7 +331,7 @@ impl Naive {
         }
         walk.picks.iter().for_each(|pick| self.pick(pick.maker, pick.lots));
         self.tell_picks(order, walk.picks);
-        walk.own.into_iter().for_each(|own| self.displace(order, own));
+        walk.own.into_iter().for_each(|own| self.displace(order, own, self.has_delay));
         if walk.is_stopped {
             self.rule(order, Ruling::Ended(Ending::Closed(CloseCause::SelfTrade)));
         } else if walk.is_too_far {
@@ -344,7 +346,9 @@ impl Naive {
                 counted,
                 open,
                 is_marked: true,
-                is_untried: self.down.is_some(),
+                is_late: self.down.is_some(),
+                was_parked: false,
+                stays: false,
                 is_parked: false,
                 since: self.seniority(&order),
                 is_aside: None,
@@ -459,19 +463,19 @@ impl Naive {
     }
 
     fn uncross(&mut self) {
-        let Some((Offer { order: taker, is_untried, .. }, older)) = self.cross() else {
+        let Some((Offer { order: taker, is_late, was_parked, .. }, older)) = self.cross() else {
             let parked = self.offers.iter_mut().filter(|offer| offer.is_parked);
             return parked.min_by_key(|offer| offer.since).expect("it has no cause").is_parked =
                 false;
         };
         let is_own = taker.party.owner == older.order.party.owner;
-        if is_untried {
+        if (is_late || older.is_late) && !was_parked {
             let at = self.find(taker.party.order).unwrap();
-            (self.offers[at].is_untried, self.offers[at].is_parked) = (false, true);
+            (self.offers[at].was_parked, self.offers[at].is_parked) = (true, true);
         } else if taker.tif == TimeInForce::PostOnly {
             self.close(taker.party.order, Ending::Closed(CloseCause::WouldTake));
         } else if is_own && may_end(&taker, &older) {
-            self.displace(&taker, older.order.party.order);
+            self.displace(&taker, older.order.party.order, false);
         } else if is_own {
             self.close(taker.party.order, Ending::Closed(CloseCause::SelfTrade));
         } else {
@@ -665,6 +669,13 @@ impl Naive {
                     if is_better(side, it.limit.price, best.limit.price) { it } else { best }
                 },
             )?;
+        if !rests(order) && walk.picks.is_empty() && walk.own.is_empty() {
+            return order
+                .limit
+                .side
+                .accepts(order.limit.price, best.limit.price)
+                .then_some(best.party.order);
+        }
         let worst = if rests(order) && walk.left > 0 {
             order.limit.price
         } else {

@@ -67,6 +67,7 @@ fn a_fok_of_more_offers_than_one_fill_has_is_refused() {
     let fok = |number, lots| Placing { tif: TimeInForce::Fok, ..ioc(number, 2, lots) };
     let refusal = Ruling::Ended(Ending::Refused(Reason::TooManyOffers));
     assert_eq!(ruling(&rig.place(fok(0, 1_025)), 0), Some(refusal));
+    rig.now += 1;
     assert_eq!(trades(&rig.place(fok(0, 1_024))).len(), 1_024);
 }
 
@@ -184,9 +185,12 @@ fn past_the_room_for_waiters_an_order_passes_a_sweep() {
 
 /// A commit has 16,384 visits.
 #[test]
-#[should_panic(expected = "one trader has had a whole commit")]
-fn known_issue_one_traders_failing_foks_can_use_all_of_a_commits_visits() {
+fn one_traders_failing_foks_have_a_small_share_of_a_commit() {
     let mut rig = pile(|ask| ask);
     (0..256).for_each(|_| _ = rig.place(Placing { tif: TimeInForce::Fok, ..ioc(0, 2, PILE) }));
     assert!(rig.book.take_visits() < 4_096, "one trader has had a whole commit");
+    let fok = |number, owner| Placing { tif: TimeInForce::Fok, ..ioc(number, owner, 1) };
+    assert_eq!(trades(&rig.place(fok(0, 3))).len(), 1);
+    rig.now += 1;
+    assert_eq!(trades(&rig.place(fok(0, 2))).len(), 1);
 }

@@ -25,6 +25,11 @@ use partner::{Kept, Partner};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
+/// What a pick costs besides its visit: its trade is written several times, and settled.
+const TRADE_WORK: usize = 3;
+/// The work that any sender may have in a commit.
+const LEAST_WORK: usize = 256;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Keeper {
     /// The number of this group's last entry.
@@ -60,6 +65,26 @@ impl Keeper {
         }
     }
 
+    /// Whether the commit has room for the next turn. Once its work is done, that must be of a sender that
+    /// has had little, so that one busy market holds up no other.
+    fn has_room(&mut self) -> bool {
+        if self.work >= CLAIM_WORK_PER_COMMIT {
+            let is_modest = |sender: &GroupId| self.partners[sender].work < LEAST_WORK;
+            let next = self
+                .turns
+                .iter()
+                .position(is_modest)
+                .filter(|_| self.work < 2 * CLAIM_WORK_PER_COMMIT);
+            return next.map(|at| self.turns.rotate_left(at)).is_some();
+        }
+        true
+    }
+
+    fn spend(&mut self, sender: GroupId, work: usize) {
+        self.work += work;
+        self.partner(sender).work += work;
+    }
+
     fn partner(&mut self, sender: GroupId) -> &mut Partner {
         self.partners.entry(sender).or_default()
     }
@@ -92,7 +117,7 @@ impl Keeper {
             return Some((book, event));
         }
         let (visits, is_busy) = (kept.book.take_visits(), kept.book.is_busy());
-        self.work += visits;
+        self.spend(book.sender, visits);
         if is_busy {
             self.with_turn(book.sender).hurry(book.market, 0);
         }
@@ -108,8 +133,7 @@ impl Exchange {
             self.take_book_event(book, event, out);
             return true;
         }
-        let has_room = self.keeper.work < CLAIM_WORK_PER_COMMIT;
-        self.return_picks() || self.return_swept() || has_room && self.run_next()
+        self.return_picks() || self.return_swept() || self.keeper.has_room() && self.run_next()
     }
 
     fn take_book_event(&mut self, book: BookId, event: Event, out: &mut Output) {
@@ -129,7 +153,10 @@ impl Exchange {
             }
             Event::Uncrosses => self.keeper.kept(book).moves.push(Move::Uncrosses),
             Event::Hinders(ticket) => self.note_hindrance(ticket.number),
-            Event::Picked(picks) => self.fill_picks(book, picks, out),
+            Event::Picked(picks) => {
+                self.keeper.spend(book.sender, TRADE_WORK * picks.picks.len());
+                self.fill_picks(book, picks, out)
+            }
             Event::Ruled(side, order, ruling) => {
                 let ruling = self.refine_ruling(book, &order, ruling, out);
                 self.refuse_unused_claim(&order, ruling, out);

@@ -20,6 +20,8 @@ pub struct Partner {
     /// This commit's.
     #[serde(skip)]
     pub replies: Vec<Reply>,
+    #[serde(skip)]
+    pub work: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

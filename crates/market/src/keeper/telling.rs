@@ -50,6 +50,7 @@ impl Partner {
 impl Exchange {
     pub(crate) fn send_replies(&mut self, out: &mut Output) {
         let timers = self.keeper.partners.iter_mut().filter_map(|(sender, partner)| {
+            partner.work = 0;
             partner.record_moves(out);
             partner.send_replies(&mut self.cx, *sender, out)
         });

@@ -155,3 +155,16 @@ fn an_order_that_never_has_its_funds_holds_up_nobody() {
     s.finish();
     assert_eq!(s.outcome(waiting), Err(Reason::InsufficientFunds));
 }
+
+#[test]
+fn a_replacement_whose_old_offer_a_second_key_takes_costs_no_taker_its_trade() {
+    let mut s = Script::delaying((2, 4), DELAY);
+    let old = s.rest(0, sell(200, 1));
+    s.rest(1, buy(100, 1));
+    let new = s.order(0, Order { replaces: Some(old), ..Order::new(sell(100, 1), Gtc) });
+    s.take(3, buy(200, 1), old);
+    let (began, ioc) = (s.now, s.place(2, sell(100, 1), Ioc));
+    assert_eq!(s.outcome(ioc), Ok(1));
+    assert!(s.now - began < DELAY / 2, "held up at no cost");
+    assert!(s.outcome(new).is_err());
+}

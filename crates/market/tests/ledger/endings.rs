@@ -258,12 +258,12 @@ fn an_offer_that_gives_way_stays_for_the_delay_however_many_do() {
 }
 
 #[test]
-fn an_offer_that_gives_way_is_not_shown_and_holds_up_no_claim() {
+fn an_offer_that_gives_way_is_shown_while_it_can_be_taken_and_holds_up_no_claim() {
     let mut s = Script::delaying((2, 3), 1_000);
     let own = s.rest(0, sell(100, 5));
     s.rest(0, buy(100, 1));
     let book = s.read(BASE, Query::Book { market: MarketId(0), after: None, levels: 10 });
-    assert!(matches!(&book, Reading::Book { levels, .. } if levels.is_empty()), "{book:?}");
+    assert!(matches!(&book, Reading::Book { levels, .. } if levels.len() == 1), "{book:?}");
     let (began, ioc) = (s.now, s.place(2, buy(100, 2), Ioc));
     assert_eq!((s.outcome(ioc), s.now - began), (Ok(2), 15));
     s.finish();
@@ -275,7 +275,8 @@ fn the_older_of_an_owners_offers_that_cross_stays_for_the_delay_in_either_group(
     for (older, newer) in [(sell(100, 2), buy(100, 1)), (buy(100, 2), sell(100, 1))] {
         let mut s = Script::delaying((2, 2), DELAY);
         let old = s.place(0, older, Gtc);
-        s.run_for(2);
+        // A bid is in its book one commit after its receipt.
+        s.run_for(7);
         let new = s.place(0, newer, Gtc);
         s.run_for(DELAY / 2);
         let ioc = s.place(1, newer, Ioc);

@@ -161,8 +161,9 @@ fn a_replacement_never_counts_an_offer_that_gives_way_as_filled() {
             s.run_for(1_900);
             s.conditions.delay_ms = (5, 5);
         }
-        assert_eq!(s.outcome(new), Ok(0));
+        // The offer has ended for the ioc, or has come back whole.
+        assert_eq!(s.outcome(new), if is_aborted { Ok(0) } else { Err(Reason::NothingToReplace) });
         s.finish();
-        assert_eq!(s.holds(0, BASE).1, 20, "{is_aborted}");
+        assert_eq!(s.holds(0, BASE).1, if is_aborted { 20 } else { 0 }, "{is_aborted}");
     }
 }

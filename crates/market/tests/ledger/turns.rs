@@ -334,7 +334,7 @@ fn no_later_order_takes_an_offer_that_gave_way_in_a_match_with_an_older_one() {
         }
         s.run_for(after);
         let (began, later) = (s.now, s.place(1, it.offer(-9, 5), Ioc));
-        assert!(s.outcome(later) == Ok(5) && s.now - began < 1_000);
+        assert_eq!((s.outcome(later), s.now - began < 1_000), (Ok(5), true), "{it:?}, {after} ms");
         s.finish();
         assert_eq!(prices(&s, later), [it.price(-9)], "{it:?}, {after} ms");
     }
