@@ -92,7 +92,9 @@ impl Book {
             needs.extend([Need::Sweeps, Need::Time(until)]);
         }
         if needs.is_empty() {
-            needs.extend(self.wait_for_later_holder(&mut arrival, &outlook).into_iter().flatten());
+            needs.extend(
+                self.wait_for_later_holder(&mut arrival, &outlook, number).into_iter().flatten(),
+            );
         }
         // A plain order that held would take as of one moment and rest as of another. That is worth it only
         // against a sweep, since anyone can send one that fails. Otherwise it only keeps ends waiting.
@@ -186,8 +188,9 @@ impl Book {
     fn may_be_held_up(&self, arrival: &Arrival, number: u64) -> bool {
         let Some(new) = arrival.entry.placing() else { return false };
         let (side, owner) = (new.limit.side.opposite(), new.party.owner);
-        let is_within =
-            |held: Slot| new.limit.side.accepts(new.limit.price, self.orders[held].price);
+        let is_within = |held: Slot| {
+            new.named.is_some() || new.limit.side.accepts(new.limit.price, self.orders[held].price)
+        };
         self.has_room_for(arrival)
             && (self.state.waiting.last_before(Subject::Owner(side, owner), number).is_some()
                 || !self.state.ties.is_empty()
@@ -217,8 +220,13 @@ impl Book {
     }
 
     /// A plain order holds nothing, so an edit may come to hold its offer while it waits. And an offer that
-    /// is aside stays for the holders that its fence has let in. Those may wait in turn, so this has an end.
-    fn wait_for_later_holder(&self, arrival: &mut Arrival, outlook: &Outlook) -> Option<[Need; 2]> {
+    /// is aside stays for the holders that its fence has let in. Others may follow, so this has an end.
+    fn wait_for_later_holder(
+        &self,
+        arrival: &mut Arrival,
+        outlook: &Outlook,
+        number: u64,
+    ) -> Option<[Need; 2]> {
         let (held, last) = match &arrival.entry {
             Entry::Place { .. } => (outlook.held?, u64::MAX),
             Entry::Restore { side, offer, .. } => {
@@ -226,7 +234,12 @@ impl Book {
             }
             _ => return None,
         };
-        let (holder, _) = self.state.waiting.holds_on(held).find(|(holder, _)| *holder <= last)?;
+        let waiting = &self.state.waiting;
+        let could_ring = |need: &Need| matches!(*need, Need::Waiter(other) if other >= number);
+        let is_clear =
+            |holder: u64| waiting.get(holder).is_some_and(|it| !it.needs.iter().any(could_ring));
+        let (holder, _) =
+            waiting.holds_on(held).find(|(holder, _)| *holder <= last && is_clear(*holder))?;
         let until = *arrival.gives_up_at.get_or_insert(self.state.now.saturating_add(PATIENCE_MS));
         (self.state.now < until).then_some([Need::Waiter(holder), Need::Time(until)])
     }

@@ -55,8 +55,7 @@ impl Book {
     /// Whether some of an order's picks may well come back. Its group then places its replacement, once
     /// it knows.
     fn has_doubtful_picks(&self, order: &Order) -> bool {
-        order.open > 0 && self.state.down.is_some()
-            || self.state.ties.on(order).any(|(sweep, _)| sweep.has_picked())
+        order.open > 0 && self.state.down.is_some() || self.state.ties.has_picked(order)
     }
 
     /// An order that is dead ends first, for its own cause.

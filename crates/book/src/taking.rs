@@ -238,7 +238,7 @@ impl Book {
             Err(Reason::SelfTrade)
         } else if named.is_empty() || live().any(|offer| offer.free() > 0) {
             Err(Reason::NotEnoughOffered)
-        } else if live().any(Order::is_held) {
+        } else if live().any(|offer| offer.is_held() || self.state.ties.has_picked(offer)) {
             Err(Reason::Contended)
         } else if self.named(other, named).len() > 0 {
             Err(Reason::OfferGone)

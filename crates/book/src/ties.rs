@@ -110,6 +110,10 @@ impl Ties {
         )
     }
 
+    pub fn has_picked(&self, offer: &Order) -> bool {
+        self.on(offer).any(|(sweep, _)| sweep.has_picked())
+    }
+
     pub fn on(&self, offer: &Order) -> impl Iterator<Item = (&Sweep, Tied)> {
         let place = (offer.side, place(offer));
         self.between(place, place)

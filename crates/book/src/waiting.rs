@@ -2,7 +2,7 @@
 //!
 //! Each is either due for a look, or parked under what it was last found to need. So none is
 //! looked at until that has happened. No ring can form (D10): an entry waits for a later one only while
-//! that waits for no entry, or for a bounded time.
+//! that waits for no entry, or for none that is as late as itself.
 
 use crate::arriving::Arrival;
 use crate::orders::Slot;

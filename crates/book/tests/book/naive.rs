@@ -313,7 +313,17 @@ impl Naive {
                 .filter(|at| self.may_meet(order, &self.offers[*at]))
                 .map(|at| self.offers[at].order.limit.side)
             {
-                Some(side) if side != order.limit.side && self.held(named) > 0 => Reason::Contended,
+                Some(side)
+                    if side != order.limit.side
+                        && (self.held(named) > 0
+                            || self
+                                .ties
+                                .iter()
+                                .flat_map(|tie| &tie.picks)
+                                .any(|it| it.maker == named)) =>
+                {
+                    Reason::Contended
+                }
                 _ if self
                     .find(named)
                     .is_some_and(|at| self.offers[at].order.limit.side != order.limit.side) =>

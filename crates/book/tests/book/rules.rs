@@ -270,6 +270,14 @@ fn nor_does_one_whose_old_offer_a_second_account_takes() {
 }
 
 #[test]
+fn an_owners_take_of_an_offer_that_a_sweep_has_picked_is_not_told_that_it_is_gone() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 1))]);
+    rig.sweep(sweeping(order(2, 2, (Buy, 100, 1)), 0));
+    let events = rig.place(Placing { named: Some(id(1)), ..ioc(3, 1, (Buy, 100, 1)) });
+    assert_eq!(ruling(&events, 3), Some(Ruling::Ended(Ending::Refused(Reason::Contended))));
+}
+
+#[test]
 fn a_take_of_a_held_offer_waits_to_learn_whether_it_is_gone() {
     for (is_placed, expected) in [(true, (3, 1, 1)), (false, (4, 1, 1))] {
         let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 2, (Buy, 99, 1))]);

@@ -8,7 +8,7 @@ use crate::exchange::Exchange;
 use harbourline_book::Swept as Outcome;
 use harbourline_types::book::{Entry, Move, Reply, Sweeping, SweepingLeg, Swept, Ticket};
 use harbourline_types::{
-    ActionId, FillId, GroupId, KeyMark, MarketId, Millis, Note, Open, Output, Reason, Side,
+    Account, ActionId, FillId, GroupId, KeyMark, MarketId, Millis, Note, Open, Output, Reason, Side,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,7 +27,7 @@ pub struct Parts {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Part {
     fill: FillId,
-    open: Arc<Open>,
+    owner: Account,
     book: BookId,
     side: Side,
     /// Whether its trader had done too much harm here when it came.
@@ -89,11 +89,11 @@ impl Exchange {
             };
             let number = self.keep_entry(Entry::Sweep(Box::new(sweep)));
             let book = BookId { sender: self.cx.half(market).1, market };
-            let (open, is_in_book, picked, hinders_since) = (open.clone(), false, Vec::new(), None);
+            let (owner, is_in_book, picked, hinders_since) = (party.owner, false, Vec::new(), None);
             let parts = &mut self.keeper.sweeps;
             parts.open.insert(
                 number,
-                Part { fill, open, book, side, is_debtors, is_in_book, picked, hinders_since },
+                Part { fill, owner, book, side, is_debtors, is_in_book, picked, hinders_since },
             );
             parts.by_fill.insert((fill, book.sender, number));
         }
@@ -101,7 +101,8 @@ impl Exchange {
 
     pub(super) fn take_sweep_outcome(&mut self, number: u64, outcome: Outcome, out: &mut Output) {
         let Some(part) = self.keeper.sweeps.open.get_mut(&number) else { return };
-        let (fill, open, market) = (part.fill, part.open.clone(), part.book.market);
+        let (fill, market) = (part.fill, part.book.market);
+        let Some(open) = self.sweeps.attempts.get(&fill).map(|it| it.open.clone()) else { return };
         let wanted = match &outcome {
             Outcome::Picked(picks, _) => picks.iter().map(|(_, pick)| pick.maker).collect(),
             Outcome::Waits(wanted) | Outcome::Dies(wanted) => wanted.clone(),
@@ -165,7 +166,7 @@ impl Exchange {
         parts.by_fill.remove(&(part.fill, part.book.sender, number));
         parts.ended.extend(part.is_in_book.then_some((part.book, number, outcome.is_ok())));
         if let Err(reason) = outcome {
-            let debtor = (part.fill.home, part.open.legs[0].claimant.owner);
+            let debtor = (part.fill.home, part.owner);
             let kept = part.hinders_since.map_or(0, |since| self.cx.now - since);
             self.sweeps.rivals.charge_harm(&self.cx, debtor, kept, reason);
             if part.side == Side::Sell {

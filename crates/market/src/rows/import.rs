@@ -185,6 +185,7 @@ impl Exchange {
             closed: row.closed,
             closing: keys(&row.closing),
             has_spared: false,
+            unheard: Default::default(),
             markets: Default::default(),
             late: row.closing.iter().map(Key::from).collect(),
             sweeps: row.takers,

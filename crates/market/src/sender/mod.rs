@@ -17,6 +17,7 @@ use harbourline_types::{GroupId, Limit, MarketId, Millis, Output, Reason, Side, 
 use link::Link;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+pub use unsent::KEPT_BACK;
 use unsent::Unsent;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -11,12 +11,12 @@ use crate::sender::link::Effect;
 use crate::tables::{Key, Mark, Sorted};
 use crate::trading::errands::EntryId;
 use harbourline_types::book::Entry;
-use harbourline_types::{ActionId, GroupId, Output, Reason};
+use harbourline_types::{Account, ActionId, GroupId, MarketId, Output, Reason};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Numbers from here on are of entries that no book hears of, so that its own have no gap.
-const KEPT_BACK: u64 = 1 << 63;
+pub const KEPT_BACK: u64 = 1 << 63;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Unsent {
@@ -24,6 +24,8 @@ pub struct Unsent {
     backlogs: BTreeMap<GroupId, Backlog>,
     /// Those whose turn came while a fill from before an upgrade held them. Each goes when that has ended.
     held: BTreeMap<Mark, (GroupId, Key)>,
+    /// The stops that have gone to keepers since those were last in reach.
+    stopped: BTreeMap<GroupId, BTreeSet<(Account, MarketId)>>,
     /// How many entries have had no need of a book.
     kept_back: u64,
     /// Those of them that have yet to be finished. It is empty between commits.
@@ -97,8 +99,18 @@ impl Exchange {
             Entry::Place { .. } => self.holds_back(keeper),
             Entry::End { order, .. } | Entry::Reduce { order, .. } => self.is_unsent(keeper, order),
             Entry::Replace(replacing) => self.is_unsent(keeper, &replacing.old),
-            Entry::Stop(_)
-            | Entry::Revoked { .. }
+            // They would pile up. The few offers that an earlier one has spared get ends of their own.
+            Entry::Stop(stop) => {
+                !self.reaches(keeper)
+                    && !self
+                        .sender
+                        .unsent
+                        .stopped
+                        .entry(keeper)
+                        .or_default()
+                        .insert((stop.owner, stop.market))
+            }
+            Entry::Revoked { .. }
             | Entry::Sweep(_)
             | Entry::Displace { .. }
             | Entry::Restore { .. } => false,
@@ -153,6 +165,9 @@ impl Exchange {
 
     /// Gives the books that are in reach their unsent offers, as far as the windows allow.
     pub(super) fn send_unsent(&mut self, out: &mut Output) {
+        let mut stopped = std::mem::take(&mut self.sender.unsent.stopped);
+        stopped.retain(|keeper, _| !self.reaches(*keeper));
+        self.sender.unsent.stopped = stopped;
         for keeper in Vec::from_iter(self.sender.unsent.keepers()) {
             for _ in 0..ENTRY_WINDOW {
                 let Some(slot) = self.next_unsent(keeper) else { break };

@@ -9,6 +9,7 @@ use crate::actions::{Stage, Verdict};
 use crate::bounds::{LEAST_STOPS, STOPS};
 use crate::exchange::Exchange;
 use crate::offers::Slot;
+use crate::sender::KEPT_BACK;
 use crate::stops::{Progress, Purge};
 use crate::tables::{Key, Mark};
 use crate::trading::errands::Purpose;
@@ -136,6 +137,7 @@ impl Exchange {
                 let entry = Entry::Stop(Box::new(Stop { market, owner: account, scope }));
                 let (_, number) = self.submit_for(entry, (owner, Purpose::Stop(market)), out);
                 purge.markets.insert(market, Progress::InBook(number));
+                purge.unheard.extend((number >= KEPT_BACK).then_some(market));
             }
         }
         self.purges.beginning.spend(owner, 1 + purge.markets.len());

@@ -113,8 +113,11 @@ impl Exchange {
         let (offer, Some(&first)) = (&self.offers[slot], stops.first()) else { return };
         let (owner, key, own) = (offer.owner, offer.key, self.purges.of(offer.owner));
         let (cause, mut is_news) = (own[first].cause(), offer.activity().closing.is_none());
-        if !stops.iter().any(|at| own[*at].scope().covers(offer.serial)) {
-            // Its session has been numbered anew, so its book took it for a later order.
+        let is_told = |stop: &Purge| {
+            stop.scope().covers(offer.serial) && !stop.unheard.contains(&offer.market)
+        };
+        if !stops.iter().any(|at| is_told(&own[*at])) && offer.is_closable() {
+            // Its book has not heard, or took it for a later order since its session has been numbered anew.
             is_news = self.end_offer(slot, cause, out);
         } else if may_close || offer.is_arriving() || offer.activity().reserved > 0 || !is_news {
             self.close_order(slot, cause, out);

@@ -35,6 +35,8 @@ pub struct Purge {
     pub finished: BTreeMap<(FillId, ActionId), Lots>,
     /// The markets in which it has more to do (D13).
     pub markets: BTreeMap<MarketId, Progress>,
+    /// Those whose books will not hear of it, since they are away and have an earlier one to come (D19).
+    pub unheard: BTreeSet<MarketId>,
     /// The orders from before an upgrade that it waits for.
     pub late: BTreeSet<Key>,
 }
@@ -76,6 +78,7 @@ impl Purge {
             closed: 0,
             closing: Vec::new(),
             has_spared: false,
+            unheard: BTreeSet::new(),
             // Until they are counted.
             sweeps: 1,
             signed: Signing::default(),

@@ -28,7 +28,7 @@ fn first_to_cross(side: Side, better: usize) -> Vec<Ticks> {
 #[test]
 fn a_match_gives_an_offer_to_the_first_order_that_crossed_it() {
     assert_eq!(first_to_cross(Side::Buy, 200), [100]);
-    assert_eq!(first_to_cross(Side::Sell, 0), [100]);
+    assert_eq!(first_to_cross(Side::Sell, 200), [100]);
 }
 
 #[test]
@@ -328,10 +328,14 @@ fn no_later_order_takes_an_offer_that_gave_way_in_a_match_with_an_older_one() {
         s.rest(2, it.bid(-9, 5));
         s.rest(0, it.offer(0, 1));
         s.rest(1, it.offer(2, 5));
+        s.run_for(3_000);
         s.cut.clear();
-        while s.claims == 0 {
+        let is_up =
+            |it: &Record| matches!(it, Record::Ran(ran) if ran.moves.contains(&book::Move::Up));
+        assert!((0..5_000).any(|_| {
             s.run_for(1);
-        }
+            s.records(BASE).any(is_up)
+        }));
         s.run_for(after);
         let (began, later) = (s.now, s.place(1, it.offer(-9, 5), Ioc));
         assert_eq!((s.outcome(later), s.now - began < 1_000), (Ok(5), true), "{it:?}, {after} ms");

@@ -87,10 +87,14 @@ fn an_edit_may_use_all_of_the_free_balance_for_what_is_taken_while_it_waits() {
 }
 
 #[test]
-#[should_panic(expected = "the stream grows")]
-fn known_issue_each_stop_is_kept_for_a_keeper_that_is_away() {
+fn stops_do_not_pile_up_for_a_keeper_that_is_away_and_end_what_the_first_has_spared() {
     let mut s = script(5, 3);
+    let first = s.request(0, QUOTE, vec![CANCEL_ALL]);
+    let spared = s.rest(0, buy(100, 1));
     cut_off_keeper(&mut s);
+    let first = s.submit(0, &first);
+    s.answer(first);
+    assert_eq!(s.closed(spared), None);
     for _ in 0..100 {
         s.rest(0, buy(100, 1));
         let stop = s.act(0, QUOTE, CANCEL_ALL);
@@ -103,6 +107,8 @@ fn known_issue_each_stop_is_kept_for_a_keeper_that_is_away() {
     });
     let stops = moves.filter(|entry| matches!(entry, book::Move::Entered(_, book::Entry::Stop(_))));
     assert!(stops.count() <= 1, "the stream grows");
+    let sale = s.place(1, sell(100, 1), Ioc);
+    assert_eq!((s.outcome(sale), s.closed(spared).is_some()), (Ok(0), true));
 }
 
 /// The keeper hears of the sweep's end first, and the sender has granted that the bid's lots.
