@@ -10,7 +10,7 @@
 | Bytes sent, likewise | 13,785 and 4,275 | 17,575 and 4,416 |
 | Frames and syncs for an action, quiet | 30.9 and 4.1 | 37.4 and 5.2 |
 | Actions a second with nobody refused | 700 | 500 |
-| The least speed that carries the drills' load, in bytes a second | 290,000 | 320,000 |
+| The least speed that carries the drills' load, in bytes a second | 290,000 | 340,000 |
 | A cancel's p99 at half as much again as is carried | under 1 s | 1.4 s |
 
 **Cause.** A keeper's `Ran` record repeats each entry in full, so that its books can be audited from its own history. It was 359 KB of about 1,370 KB, and the sender's `Entries` another 155 KB. And every cancel now waits for an exchange with the other group, which is overloaded too.
@@ -22,7 +22,8 @@
 | In `sim` | Change |
 |---|---|
 | `costs` | Has the new figures. |
-| `drill::strain` | Runs at 320,000. Its five expected failures still fail. |
+| `drill::strain` | Runs at 340,000. Its five expected failures still fail. |
 | `surge` | Runs at 1,400,000 bytes a second in place of 1,000,000, with the same rates. A run at the old speed is expected to fail. |
 | `surge::at_half_as_much_again_*` | Cancels may take 2 s. Their old limit of 1 s is expected to fail. |
-| `surge::two_seconds_after_a_greater_surge_*` | A wait may then be 1 s. It met 533 ms. The old limit of 500 ms is expected to fail, as it already was at one rate. |
+
+Two expected failures of `surge` now pass, and are plain tests. But in three runs of other builds and rates, an order took 511 to 675 ms two seconds after a surge.

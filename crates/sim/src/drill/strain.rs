@@ -5,7 +5,7 @@ use super::*;
 use crate::{check, plan::ALWAYS};
 
 /// In bytes a second: about the least that carries the load with no fault, and what leaves room.
-const BARELY: u64 = 320_000;
+const BARELY: u64 = 340_000;
 const AMPLY: u64 = 1_000_000;
 
 /// A fault, and how long it lasts.
