@@ -664,3 +664,30 @@ fn an_offline_order_is_told_to_cite_a_height_and_an_offline_stop_needs_none() {
     dev.fails("alice", "prepare arm --time 1000", "add --seen EUR=CITE");
     dev.text("alice", "prepare stop --time 1000");
 }
+
+#[test]
+fn a_mistyped_price_is_refused_and_a_market_order_keeps_to_its_slippage_and_its_cost() {
+    let dev = Dev::start();
+    let slip = "sell BTC/EUR 0.1 50000 --client-id early";
+    let early = dev.id("carol", slip);
+    dev.text("carol", &format!("cancel {early}"));
+    for order in ["buy BTC/EUR 0.1 59000", "sell BTC/EUR 0.1 60000", "sell BTC/EUR 1 70000"] {
+        dev.text("alice", order);
+    }
+    dev.fails("bob", "sell BTC/EUR 1 600", "600 is 99.0% below the best bid, 59000");
+    dev.fails("bob", "sell BTC/EUR 1 600 --client-id slip", "add --force");
+    let ask = dev.id("bob", "sell BTC/EUR 0.01 80000");
+    dev.fails("bob", &format!("edit {ask} --price 8000"), "add --force");
+    dev.has("bob", "EUR", "10000000.00", "0.00");
+    assert_eq!(dev.id("carol", slip), early, "a repeat gets its first answer");
+    assert_eq!(dev.json("bob", "sell BTC/EUR 0.01 600 --force")["status"], "filled");
+
+    let spend = "buy BTC/EUR --spend 1000 --client-id spend";
+    let bought = dev.json("carol", spend);
+    assert_eq!([&bought["status"], &bought["filled"]], ["filled", "0.016"]);
+    let rest = dev.json("carol", "buy BTC/EUR 0.5 --slippage 2%");
+    assert_eq!([&rest["status"], &rest["filled"]], ["cancelled", "0.084"]);
+    assert_eq!(dev.json("carol", spend)["id"], bought["id"]);
+    dev.fails("carol", "buy BTC/EUR 0.5 --slippage 0.01", "such as 1%");
+    dev.fails("carol", "buy BTC/EUR 0.5", "<PRICE>");
+}

@@ -2,11 +2,13 @@
 
 use super::files::{NewFile, Save};
 use super::options::{Online, duration, granted};
+use super::prices;
 use super::repeat::{Rebuild, Try};
 use super::report::Report;
 use super::show;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, ValueEnum};
+use harbourline_client::pricing::{self, MarketOrder, Quantity};
 use harbourline_client::{Answer, Client, Delay, Edit, Effect, Error, Options, admitting_group};
 use harbourline_console::eprintln;
 use harbourline_types::{
@@ -233,10 +235,21 @@ pub struct Place {
     /// Such as BTC/EUR
     market: String,
     /// How much of the base asset, such as 0.25
-    size: String,
+    #[arg(required_unless_present = "spend")]
+    size: Option<String>,
     /// The worst price to accept, in the quote asset for one of the base
-    price: String,
-    /// Time in force [default: gtc]
+    #[arg(required_unless_present_any = ["spend", "slippage"])]
+    price: Option<String>,
+    /// In place of PRICE, make it a market order that trades at most this far past the best price, such as 1%
+    #[arg(long, value_name = "PERCENT", value_parser = prices::percentage, conflicts_with_all = ["price", "replaces", "expires_in"])]
+    slippage: Option<f64>,
+    /// In place of SIZE and PRICE, buy at the market for at most this much, fee included [default slippage: 1%]
+    #[arg(long, value_name = "AMOUNT", conflicts_with_all = ["size", "replaces", "expires_in"])]
+    spend: Option<String>,
+    /// Send it even if PRICE is over 5% past the best price
+    #[arg(long)]
+    force: bool,
+    /// Time in force [default: gtc, or for a market order ioc]
     #[arg(long, value_enum, ignore_case = true)]
     tif: Option<Tif>,
     /// Release what remains after this long, such as 90s or 24h
@@ -256,12 +269,50 @@ pub struct Place {
 }
 
 impl Place {
+    async fn at_market(&self, client: &Client, side: Side) -> Result<()> {
+        let tif = match self.tif {
+            None | Some(Tif::Ioc) => TimeInForce::Ioc,
+            Some(Tif::Fok) => TimeInForce::Fok,
+            Some(_) => bail!("a market order is ioc or fok"),
+        };
+        let (market, genesis) =
+            (client.find_market_for(&self.market, side).await?, client.genesis());
+        let (pair, fee) = (genesis.pair(market), self.fee.fee());
+        let quantity = match (&self.spend, &self.size) {
+            (Some(cost), _) => Quantity::Cost(genesis[pair.quote].scale().parse(cost)?),
+            (None, size) => Quantity::Size(
+                genesis.scales(pair).size.parse(size.as_deref().unwrap_or_default())?,
+            ),
+        };
+        let terms = MarketOrder {
+            market,
+            side,
+            quantity,
+            slippage: self.slippage.unwrap_or(pricing::SLIPPAGE),
+            fee,
+        };
+        let limit = terms.limit(pair, prices::best(client, market, side).await?)?;
+        let order = Order { fee, ..Order::new(limit, tif) };
+        // A first try was priced by the book as it then stood.
+        let rebuild = |first: &Action| {
+            let is_same = |it| pricing::is_same_market_order(it, &order, self.spend.is_some());
+            matches!(first, Action::Place(it) if is_same(it)).then(|| first.clone())
+        };
+        let intent = Intent::Sign(Action::Place(order.clone()), Some(&rebuild));
+        self.acting.carry_out(client, intent, Options::default()).await
+    }
+
     pub async fn run(self, side: Side) -> Result<()> {
         let (client, genesis) = self.acting.online.connect().await?;
-        let market = client.find_market_for(&self.market, side).await?;
+        let (Some(size), Some(price)) = (&self.size, &self.price) else {
+            return self.at_market(&client, side).await;
+        };
+        let (market, best) = match self.force || matches!(self.tif, Some(Tif::PostOnly)) {
+            true => (client.find_market_for(&self.market, side).await?, None),
+            false => prices::market_and_best(&client, &self.market, side).await?,
+        };
         let group = genesis.pair(market).paying_group(side);
-        let limit_in =
-            |market| genesis.parse_limit(&format!("id:{market}"), side, &self.size, &self.price);
+        let limit_in = |market| genesis.parse_limit(&format!("id:{market}"), side, size, price);
         let tif = self.tif.map(|tif| match tif {
             Tif::Gtc => TimeInForce::Gtc,
             Tif::Ioc => TimeInForce::Ioc,
@@ -299,8 +350,13 @@ impl Place {
             let limit = limit_in(if is_namesake { first.limit.market } else { market }).ok()?;
             Some(build(limit, if lacks_old { Some(first) } else { old.as_ref() }, expires_at))
         };
-        let intent = match limit_in(market) {
-            Ok(limit) => Intent::Sign(
+        let keeps_post_only =
+            tif.is_none() && old.as_ref().is_some_and(|it| it.tif == TimeInForce::PostOnly);
+        let best = best.filter(|_| !keeps_post_only);
+        let intent = match limit_in(market).map(|limit| prices::check(&client, limit, best)) {
+            // The book may have moved since a first try.
+            Ok(Err(error)) => Intent::Recall { groups: [group].into(), rebuild: &rebuild, error },
+            Ok(Ok(limit)) => Intent::Sign(
                 build(limit, old.as_ref(), expires_at),
                 (lacks_old || expires_at.is_some()).then_some(&rebuild as Rebuild),
             ),
@@ -331,6 +387,9 @@ pub struct EditOrder {
     /// The new total size, which counts what has filled
     #[arg(long, group = "change")]
     size: Option<String>,
+    /// Send it even if the new price is over 5% past the best price
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     acting: Acting,
 }
@@ -350,6 +409,22 @@ impl EditOrder {
         Ok(lots.map(|lots| Edit { price: None, lots }.to(id, old)))
     }
 
+    async fn check(&self, client: &Client, action: &Action) -> Result<()> {
+        match action {
+            Action::Place(Order { limit, tif: TimeInForce::Gtc, .. })
+                if self.price.is_some() && !self.force =>
+            {
+                prices::check(
+                    client,
+                    *limit,
+                    prices::best_soon(client, limit.market, limit.side).await,
+                )
+                .map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.acting.online.connect().await?;
         let change = |same: Order| {
@@ -365,7 +440,17 @@ impl EditOrder {
         let options = Options { kept_size: self.size.is_none(), ..Options::default() };
         let try_once = async || {
             let intent = match self.unchanged(&client).await? {
-                Some(same) => Intent::Sign(change(same)?, None),
+                Some(same) => {
+                    let action = change(same)?;
+                    match self.check(&client, &action).await {
+                        Ok(()) => Intent::Sign(action, None),
+                        Err(error) => Intent::Recall {
+                            groups: [self.order.group].into(),
+                            rebuild: &rebuild,
+                            error,
+                        },
+                    }
+                }
                 None => Intent::Recall {
                     groups: [self.order.group].into(),
                     rebuild: &rebuild,

@@ -9,6 +9,7 @@ mod options;
 mod page;
 mod pass;
 mod prepare;
+mod prices;
 mod prove;
 mod repeat;
 mod report;

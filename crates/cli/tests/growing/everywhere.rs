@@ -282,7 +282,7 @@ fn a_key_ends_only_offers_that_it_signed() {
     network.ok(&format!("transfer EUR 100 {seller} --key buyer"));
     network.ok(&format!("key grant {buyer} --asset BTC --key seller"));
     network.ok("buy BTC/EUR 1 20 --key seller");
-    let sale = format!("sell BTC/EUR 0.1 10 --key buyer --account {seller}");
+    let sale = format!("sell BTC/EUR 0.1 10 --force --key buyer --account {seller}");
     network.fails(&format!("{sale} --tif ioc"), "its owner's own");
     network.ok(&sale);
     let sides = || {
