@@ -64,7 +64,7 @@ async function turns(atOnce, rounds) {
       if (round > 0) waits[name].push(...some);
       await alice.cancelAllOrders();
       const { free } = (await bob.fetchBalance()).assets.GOLD;
-      await bob.transfer({ asset: "GOLD", amount: free, to: alice.account });
+      if (Number(free) > 0) await bob.transfer({ asset: "GOLD", amount: free, to: alice.account });
     }
   }
   for (const [name, all] of Object.entries(waits)) {

@@ -21,7 +21,7 @@ function describe({ account }, place, { id, trades, pledges, isShare, file }) {
     el("div", "scroll", table(["Market", "Taker's side", "#Price", "#Amount", "#Total", "Taker", "Maker"], tradeRows)),
     el("div", "scroll", table(["Group time", "Group", "Step", "Record", "Signed by"], pledgeRows)),
     el("div", "buttons start", button("Download the certificate", () => download(`certificate-${place}.json`, file), "primary")),
-    el("p", "quiet", "Anyone can check the file with `harbourline verify`."),
+    el("p", "quiet", "Anyone can check the file with ", el("code", "", "harbourline verify"), "."),
   ];
 }
 

@@ -10,7 +10,7 @@ import { KINDS } from "./orders.js";
 const PAGE = 50;
 const STATEMENT_ROWS = 500;
 /** @type {Record<string, string>} */
-const ENDS = { cancelled_first: "Cancelled or edited", stopped: "Cancelled", expired: "Expired", self_trade: "Met your own order", would_take: "Would have taken", market_delisted: "Market delisted" };
+const ENDS = { cancelled_first: "Cancelled", replaced: "Edited", stopped: "Cancelled", expired: "Expired", self_trade: "Met your own order", would_take: "Would have taken", market_delisted: "Market delisted" };
 
 /** @param {Order} order */
 function statusOf({ status, reason, filled }) {

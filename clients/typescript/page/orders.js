@@ -3,7 +3,7 @@
 /** @import { Order, Orders } from "../types/index.js" */
 /** @import { Scene } from "./live.js" */
 import { button, byId, dialog, el, empty, field, figure, fill, moment, roughly, row, sentence, sideOf, table, together, typed } from "./dom.js";
-import { every, on, refresher } from "./live.js";
+import { every, on, refresher, tell } from "./live.js";
 import { describeCancel, describeOrder, report } from "./notices.js";
 import { isMeant } from "./ticket.js";
 
@@ -76,6 +76,7 @@ export function showOpenOrders(scene) {
   };
   const draw = () => {
     const all = [...pages.values()].flatMap((it) => it.orders).sort((a, b) => b.placedAt - a.placedAt || (a.id < b.id ? -1 : 1));
+    tell("orders", all);
     const lines = all.slice(0, most).map(lineOf);
     for (const [id, { line }] of rows) if (!lines.includes(line)) (line.remove(), rows.delete(id));
     lines.forEach((line, at) => body.rows[at] === line || body.insertBefore(line, body.rows[at] ?? null));

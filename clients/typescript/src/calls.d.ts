@@ -534,7 +534,7 @@ remaining: string,
  */
 cost: string | null, average: number | null, fee: Money | null, timeInForce: TimeInForce | null, expiresAt: number | null, replaces: string | null,
 /**
- * Why it ended short, such as `cancelled_first` or `expired`.
+ * Why it ended short, such as `cancelled_first`, `replaced` or `expired`.
  */
 reason: string | null, placedAt: number, changedAt: number, };
 

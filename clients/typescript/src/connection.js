@@ -140,12 +140,13 @@ export class Connection {
 
   /** @param {object} message */
   #send(message) {
-    // JSON would turn these into null, and so into an option that was left out.
-    const finite = (/** @type {string} */ key, /** @type {unknown} */ value) => {
+    // JSON would turn NaN into null, and so into an option that was left out.
+    const check = (/** @type {string} */ key, /** @type {unknown} */ value) => {
       if (typeof value === "number" && !Number.isFinite(value)) throw new Error(`${key} is ${value}`);
+      if (typeof value === "string" && !value.isWellFormed()) throw new Error(`${key} has half of a character`);
       return value;
     };
-    this.#channel?.send(JSON.stringify(message, finite));
+    this.#channel?.send(JSON.stringify(message, check));
   }
 
   /** @param {any} message */

@@ -2,10 +2,12 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import WebSocket, { WebSocketServer } from "ws";
 import { clientOf, harbourline, project } from "./installed.js";
 import { Dev, relay, until } from "./networks.js";
 
@@ -76,6 +78,50 @@ test("an order for a frozen group is called neither done nor failed, until it is
   thaw();
   const ran = await bob.resolve({ id: error.id }).then(({ trades }) => trades.length, ({ mightRun, message }) => (assert.equal(mightRun, false, message), 0));
   assert.deepEqual([await tradesOf(bob), await bob.unfinished()], [before + ran, []]);
+});
+
+/** Gives changed copies of `bytes`: with a flipped bit, a huge number, or no end. Each run has the same. */
+function* damaged(bytes, count) {
+  for (let seed = 1; seed <= count; seed++) {
+    const random = createHash("sha256").update(String(seed)).digest();
+    const at = random.readUInt32LE() % (seed % 2 ? bytes.length : Math.min(bytes.length, 400));
+    const middle = [[bytes[at] ^ (1 << (random[4] % 8))], [255, 255, 255, 255, 15], [128, 128, 128, 128, 16], [...Array(9).fill(255), 1], []][random[5] % 5];
+    yield Buffer.concat([bytes.subarray(0, at), Buffer.from(middle), bytes.subarray(middle.length ? at + 1 : bytes.length)]);
+  }
+}
+
+// WebAssembly's sizes have 32 bits, and a panic there would end every client.
+test("damaged frames and files are refused, and an honest broker is still enough", async (context) => {
+  const frames = [];
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  await once(server, "listening");
+  context.after(() => server.close());
+  const url = `http://127.0.0.1:${server.address().port}`;
+  server.once("connection", (near) => {
+    const far = new WebSocket(`${net.urls[1].replace("http", "ws")}/v1/session`);
+    const opened = once(far, "open");
+    near.on("message", (frame) => opened.then(() => far.send(frame))).on("close", () => far.close());
+    far.on("message", (frame) => (frames.push(frame), near.send(frame)));
+  });
+  const first = await clientOf(context, net, net.secret("bob"), { brokers: [url] });
+  const { certificate } = await first.createOrder(ioc);
+  first.close();
+
+  const lies = frames.slice(1).flatMap((frame) => [...damaged(frame, 150)]);
+  server.on("connection", (near) => ([frames[0], frames[1], lies.pop() ?? frames[1]].forEach((frame) => near.send(frame)), near.close()));
+  const liars = await Promise.all(Array.from({ length: 8 }, () => clientOf(context, net, undefined, { brokers: Array(16).fill(url) })));
+  await until("every lie has been told", () => lies.length === 0);
+  liars.forEach((it) => it.close());
+  const bob = await clientOf(context, net, net.secret("bob"), { brokers: [url, net.urls[1]] });
+  assert.equal((await bob.createOrder(ioc)).status, "filled");
+
+  const [file, proved] = [JSON.parse(certificate), await bob.verifyCertificate({ text: certificate })];
+  for (const list of ["records", "fills"]) {
+    for (const bytes of damaged(Buffer.from(file[list][0], "base64"), 1000)) {
+      const text = JSON.stringify({ ...file, [list]: [bytes.toString("base64"), ...file[list].slice(1)] });
+      await bob.verifyCertificate({ text }).then((same) => assert.deepEqual(same, proved), ({ code, message }) => assert.match(code, /forged|cannot_tell/, message));
+    }
+  }
 });
 
 test("orders and streams go on while one broker is killed and the next freezes", async (context) => {

@@ -31,7 +31,8 @@ test("clients trade and verify through handovers, a successor, a new asset and p
   await assert.rejects(async () => {
     for await (const each of book) assert.equal(each.market, market);
   }, { code: "market_replaced" });
-  await trade(early, market, "0.01", "60000");
+  // Only the successor's steps fit this size, and the bank has yet to hear of it.
+  await trade(early, market, "0.0105", "60000");
   await assert.rejects(early.verifyCertificate({ text: first.certificate }), { code: "cannot_tell" });
   assert.equal((await early.confirmCertificate({ text: first.certificate })).trades[0].id, first.trades[0].id);
   assert.ok([...store.values()].some((text) => text.includes("EUR-next")), "the handovers are kept");
@@ -56,7 +57,7 @@ test("clients trade and verify through handovers, a successor, a new asset and p
     net.run(`verify --offline ${index}.json`);
   }
   const { assets } = await seatless.fetchBalance();
-  assert.deepEqual([assets.TIN.free, assets.BTC.free], ["1.50", "0.02050000"]);
+  assert.deepEqual([assets.TIN.free, assets.BTC.free], ["1.50", "0.02100000"]);
   const [orders, trades] = [await late.fetchOrders({ market }), await late.fetchMyTrades({ market })];
   assert.deepEqual([orders.isPruned, trades.isPruned, trades.trades.map((it) => it.price)], [true, true, ["60020"]]);
   assert.equal((await late.fetchOrder({ id: old.id })).status, "resting");

@@ -22,6 +22,9 @@ export async function until(what, isSo, patienceMs = 90_000) {
 
 const stop = (child) => child.exitCode === null && child.kill("SIGKILL") && once(child, "exit");
 
+const started = [];
+process.on("exit", () => started.forEach((child) => child.kill("SIGKILL")));
+
 class Network {
   dir = mkdtempSync(join(tmpdir(), "harbourline-js-"));
   children = [];
@@ -39,6 +42,7 @@ class Network {
   start(line, stdout = "ignore") {
     const child = spawn(PROGRAM, line.split(" "), { cwd: this.dir, stdio: ["ignore", stdout, "ignore"] });
     this.children.push(child);
+    started.push(child);
     return child;
   }
 

@@ -248,6 +248,7 @@ test("a customer trades, edits and cancels on a published page, while its broker
     await notice(page, new RegExp(`at ${price.slice(0, 2)},000 EUR.*went into the book`));
   }
   await shows(page, "#open-count", "(3)");
+  await shows(page, "#asks .own", "60,500");
   await photograph(page, "desktop");
   await press(page, /^Cancel buy 0.100 BTC\/EUR at 58,000/);
   await shows(page, "#open-count", "(2)");
@@ -258,6 +259,7 @@ test("a customer trades, edits and cancels on a published page, while its broker
 
   await tab(page, "Order history");
   await until("history has all six", async () => (await rows(page, "history").count()) === 6);
+  assert.deepEqual(await page.locator("#history [data-label=Status]").allInnerTexts(), ["Cancelled", "Cancelled", "Cancelled", "Edited", "Filled", "Filled"]);
   await photograph(page, "history");
   await tab(page, "My trades");
   await until("three trades are listed", async () => (await rows(page, "trades").count()) === 3);

@@ -5,7 +5,7 @@ use crate::failure::{Code, Failure, Result};
 use crate::shapes::{Side, texts, word};
 use crate::units::{Money, Trade, value_of};
 use harbourline_client::{self as client, Effect, Error, OrderFacts, SavedCertificate, Signed};
-use harbourline_types::{Action, ActionId, Completed, Lots, Millis};
+use harbourline_types::{Action, ActionId, Completed, Lots, Millis, Reason};
 
 words! {
     /// An order is `resting` while some of it is in the book, and `pending` while the book has yet to
@@ -250,6 +250,9 @@ impl Context {
         let (units, limit) = (units.as_deref(), order.limit);
         if let Some(units) = units.filter(|_| order.resting > 0) {
             self.note_order(answer.id, units.id);
+        }
+        if order.reason == Some(Reason::MarketDelisted) {
+            self.doubt_markets();
         }
         let size = |lots| Some(units?.size.format(lots));
         let value = match (facts.totals, units) {

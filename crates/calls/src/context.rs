@@ -3,7 +3,7 @@
 use crate::failure::{Code, Failure, Result, bad};
 use crate::units::Units;
 use harbourline_client::{Book, Client, Error, PerGroup, SavedCertificate, Trader};
-use harbourline_types::{Account, ActionId, Genesis, GroupId, MarketId, MarketState, Side};
+use harbourline_types::{Account, ActionId, Genesis, GroupId, MarketId, MarketState, Reason, Side};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use tokio::sync::watch;
@@ -64,6 +64,11 @@ impl Shared {
 
     pub fn market_of(&self, order: ActionId) -> Option<MarketId> {
         lock(&self.markets_of_orders).get(&order).copied()
+    }
+
+    /// Has the next order in each market look its name up again.
+    pub fn doubt_markets(&self) {
+        lock(&self.confirmed).clear();
     }
 
     pub fn symbol(&self, group: GroupId) -> String {
@@ -143,6 +148,9 @@ impl Context {
 
     /// As `Failure::from`, with a refusal's certificate.
     pub fn failure(&self, error: Error) -> Failure {
+        if let Error::Refused { reason: Reason::MarketDelisted, .. } = error {
+            self.doubt_markets();
+        }
         let certificate = match &error {
             Error::Refused { answer, .. } => {
                 Some(SavedCertificate::of(&self.genesis, answer).to_json().into())

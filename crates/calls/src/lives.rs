@@ -9,8 +9,8 @@ use crate::shapes::word;
 use crate::units::value_of;
 use harbourline_client::{AccountCommit, Error, SettledTrade, Signed, Unserved};
 use harbourline_types::{
-    self as types, Action, ActionId, Escrowed, Genesis, GroupId, Height, Limit, Lots, Millis,
-    OrderDetail, Reason, Record, RecordRef,
+    self as types, Action, ActionId, CloseCause, Escrowed, Genesis, GroupId, Height, Limit, Lots,
+    Millis, OrderDetail, Reason, Record, RecordRef,
 };
 use std::collections::{HashMap, VecDeque};
 
@@ -29,6 +29,7 @@ pub struct Life {
     was_released: bool,
     reduced_to: Option<Lots>,
     reason: Option<Reason>,
+    was_replaced: bool,
     /// The last record that its answer lists, which may say what a replaced order had filled.
     last_listed: Option<RecordRef>,
     counted: Option<Lots>,
@@ -94,7 +95,8 @@ impl Lives {
                         (life.has_ended || it.resting == 0, life.reason.or(it.reason));
                 }
                 Record::Closed(it) => {
-                    (life.has_ended, life.reason) = (true, Some(it.cause.reason()))
+                    (life.has_ended, life.reason) = (true, Some(it.cause.reason()));
+                    life.was_replaced = it.cause == CloseCause::Replaced;
                 }
                 Record::Reduced(it) if it.released > 0 => {
                     life.reduced_to =
@@ -385,7 +387,10 @@ impl Life {
             },
             expires_at: placed.map_or(known.and_then(|it| it.open.expires_at), |it| it.expires_at),
             replaces: placed.and_then(|it| it.replaces).map(|it| it.to_string()),
-            reason: self.reason.filter(|_| !is_open && status != Status::Filled).map(word),
+            reason: self
+                .reason
+                .filter(|_| !is_open && status != Status::Filled)
+                .map(|it| if self.was_replaced { "replaced".into() } else { word(it) }),
             placed_at: self
                 .receipt
                 .as_ref()

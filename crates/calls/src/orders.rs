@@ -65,7 +65,7 @@ shown! {
         pub time_in_force: Option<TimeInForce>,
         pub expires_at: Option<Millis>,
         pub replaces: Option<String>,
-        /// Why it ended short, such as `cancelled_first` or `expired`.
+        /// Why it ended short, such as `cancelled_first`, `replaced` or `expired`.
         pub reason: Option<String>,
         pub placed_at: Millis,
         pub changed_at: Millis,

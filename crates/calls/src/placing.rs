@@ -2,7 +2,7 @@
 
 use crate::answers::{Answer, Outcome, Placed};
 use crate::context::{Context, lock, parse, parse_some};
-use crate::failure::{Result, bad};
+use crate::failure::{Code, Result, bad};
 use crate::orders::Receipt;
 use crate::shapes::Side;
 use crate::table::Stream;
@@ -160,12 +160,27 @@ impl NewOrder {
     }
 
     pub async fn action(&self, cx: &Context) -> Result<(Action, Options)> {
-        let units = cx.market(&self.market, Some(self.side.into())).await?;
+        let side = Some(self.side.into());
+        let units = cx.market(&self.market, side).await?;
+        let order = match self.priced(cx, &units).await {
+            // It may fit the steps of a successor.
+            Err(failure) if failure.code == Code::BadRequest => {
+                match cx.look_up(&self.market, side).await {
+                    Ok(present) if present.id != units.id => self.priced(cx, &present).await?,
+                    _ => return Err(failure),
+                }
+            }
+            order => order?,
+        };
+        Ok((Action::Place(order), self.options()?))
+    }
+
+    async fn priced(&self, cx: &Context, units: &Units) -> Result<Order> {
         let best = match self.price {
             Some(_) => None,
-            None => cx.facing(&units, self.side, 1).await?.first().copied(),
+            None => cx.facing(units, self.side, 1).await?.first().copied(),
         };
-        Ok((Action::Place(self.order(&units, best)?), self.options()?))
+        self.order(units, best)
     }
 
     /// A market order is priced anew at each try, so the ledger takes its repeat for another order.

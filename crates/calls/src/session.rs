@@ -44,7 +44,7 @@ struct Call {
     key: Option<String>,
     /// The account that it acts for, if not its own.
     account: Option<String>,
-    timeout_ms: Option<u64>,
+    timeout_ms: Option<f64>,
 }
 
 /// One host's client. Dropping it ends every call and stream.
@@ -132,7 +132,7 @@ impl Session {
             Trader::with_signer(Arc::new(signer), key, account.unwrap_or(key))
         });
         let client = match call.timeout_ms {
-            Some(ms) => self.client.with_timeout(Duration::from_millis(ms)),
+            Some(ms) => self.client.with_timeout(Duration::from_millis(ms as u64)),
             None => self.client.clone(),
         };
         Ok(Context::new(client, self.shared.clone(), trader, account.or(key)))
