@@ -1,5 +1,6 @@
 //! Verified records, and the sets of them that back an answer.
 
+use harbourline_types::merkle::PartialTree;
 use harbourline_types::{
     Account, Digest, Envelope, Extract, FillStage, Filled, Genesis, GroupId, Header, Height,
     Message, NetworkId, Record, RecordRef, Shares, Step, Terms, Verified, Verifier, participants,
@@ -7,7 +8,7 @@ use harbourline_types::{
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// References go from an answer to its fills, and from a fill to its proof.
 const REFERENCE_DEPTH: u8 = 2;
@@ -19,6 +20,8 @@ pub struct Proven {
     digest: Digest,
     records: Vec<(RecordRef, Record)>,
     shares: Shares,
+    /// Kept from the first cut, since each answer in a large extract may be cut from it.
+    tree: OnceLock<Option<PartialTree>>,
 }
 
 impl Proven {
@@ -36,7 +39,7 @@ impl Proven {
             None => extract.header.header.digest(network),
         };
         let shares = Shares::among(records.iter().map(|(_, record)| record));
-        Arc::new(Proven { extract, digest, records, shares })
+        Arc::new(Proven { extract, digest, records, shares, tree: OnceLock::new() })
     }
 
     pub fn extract(&self) -> &Extract {
@@ -74,7 +77,9 @@ impl Proven {
         match indices.len() {
             0 => None,
             all if all == self.extract.records.len() => Some(self.extract.clone()),
-            _ => self.extract.part(&self.extract.tree()?, &indices),
+            _ => {
+                self.extract.part(self.tree.get_or_init(|| self.extract.tree()).as_ref()?, &indices)
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ const LANES: usize = 16;
 const BLOCK: usize = 64;
 /// A longer input is a tree of chunks, and goes to the crate.
 const CHUNK: usize = 1024;
-/// Fewer inputs than this are quicker one by one.
+/// Fewer inputs than this are quicker one by one, and so are any where lanes are only imitated.
 const FEWEST: usize = 3;
 
 const IV: [u32; 4] = [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a];
@@ -38,7 +38,7 @@ pub fn keyed_hashes<'a>(
     hashes: &mut Vec<Digest>,
 ) {
     let alone = |input| Digest(blake3::keyed_hash(key, input).into());
-    if inputs.len() < FEWEST {
+    if inputs.len() < FEWEST || cfg!(target_family = "wasm") {
         return hashes.extend(inputs.map(alone));
     }
     let (level, first) = (Level::new(), hashes.len());
