@@ -14,4 +14,4 @@
 
 **Tried.** [762](../762-waits-that-were-tried.md) has a fix for this form, which a second key gets round. No place can be told from one that will trade until the earlier claims on its old offer have come.
 
-**In format 7** ([1000](../1000-one-matching.md)) nobody waits for a replacement. But later orders pass the offer that it holds, so if a second key takes its old offer, an ioc gets nothing where it used to fill late. That is open. Tests in `market`: `ending_limits::a_crossing_replacement_that_never_trades_holds_up_no_later_taker`, `endings::known_issue_a_replacement_that_is_not_placed_keeps_an_offer_from_a_later_order`.
+**In format 7** ([1000](../1000-one-matching.md)) a replacement that a stop will end holds nothing. But if a second key takes its old offer, an order that wants what it holds still waits for the market's delay. Tests in `market`: `ending_limits::a_crossing_replacement_that_never_trades_holds_up_no_later_taker`, `endings::a_replacement_that_is_not_placed_keeps_no_offer_from_a_later_order`.

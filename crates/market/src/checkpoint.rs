@@ -24,7 +24,7 @@ use crate::waiting::Waits;
 use harbourline_commit::{Engine, State};
 use harbourline_seal::Sealing;
 use harbourline_types::codec::DecodeError;
-use harbourline_types::{Bytes, Millis, Rules, codec};
+use harbourline_types::{Bytes, FillId, Millis, Rules, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ pub(crate) const CHUNK_BYTES: usize = (1 << 20) - (1 << 16);
 
 /// Starts a chunk, and says what the rest of it holds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Section {
+pub(crate) enum Section {
     /// The next bytes of the encoded `Head`. The sections of tables hold whole cells.
     Head,
     Accounts,
@@ -48,14 +48,9 @@ pub enum Section {
     Bonds(Millis),
     OrderIds(Millis),
     TransferIds(Millis),
-    CutShort,
     Listed(Millis),
     Pools(Millis),
     InheritedIds(Millis),
-    IdsKnownFrom,
-    Tidings,
-    Waiters,
-    Salts,
     Tries(Millis),
     VacantNames,
     Traces,
@@ -64,22 +59,13 @@ pub enum Section {
     UsedRanges(Millis),
     Heirs,
     VacantHeirs,
-    Swept,
     Lapsed(Millis),
     Book(harbourline_types::MarketId),
     Retries(Millis),
 }
 
-/// The chunks of a section that holds one value.
-pub fn whole(section: Section, value: Option<impl Serialize>) -> impl Iterator<Item = Bytes> {
-    value.into_iter().flat_map(move |value| {
-        let chunk = |part: &[u8]| Bytes::from([&codec::encode(&section), part].concat());
-        codec::encode(&value).chunks(CHUNK_BYTES).map(chunk).collect::<Vec<_>>()
-    })
-}
-
 /// The chunks of a section that holds cells.
-pub fn table<T: Serialize>(
+pub(crate) fn table<T: Serialize>(
     section: Section,
     mut cells: impl ExactSizeIterator<Item = Option<T>>,
 ) -> impl Iterator<Item = Bytes> {
@@ -140,6 +126,7 @@ struct Head {
     citations: Citations,
     clocks: Clocks,
     engine: State,
+    waiters: Vec<FillId>,
     listings: crate::Listings,
     waits: Waits,
     tidied: u32,
@@ -156,6 +143,7 @@ struct Head {
     members: Members,
     sealing: Sealing,
     upgrade: Upgrade,
+    salts: Salts,
 }
 
 pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send> {
@@ -169,6 +157,7 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         citations: ledger.cx.citations.clone(),
         clocks: ledger.cx.clocks.clone(),
         engine: ledger.cx.engine.state().clone(),
+        waiters: ledger.cx.engine.state().waiters(),
         listings: ledger.cx.listings.clone(),
         waits: ledger.cx.waits.clone(),
         tidied,
@@ -184,21 +173,14 @@ pub(crate) fn freeze(ledger: &Exchange) -> Box<dyn Iterator<Item = Bytes> + Send
         members: ledger.members.clone(),
         sealing: ledger.sealing.clone(),
         upgrade: ledger.upgrade.clone(),
+        salts: ledger.salts,
     };
-    Box::new(
-        whole(Section::Head, Some(head))
-            .chain(whole(Section::Tidings, ledger.members.tidings.clone()))
-            .chain(table(
-                Section::Waiters,
-                ledger.cx.engine.state().waiters().into_iter().map(Some),
-            ))
-            .chain(whole(Section::Salts, ledger.salts.0))
-            // These change quickest, and what changes before it is encoded is held twice.
-            .chain(action_tables)
-            .chain(offer_tables)
-            .chain(book_tables)
-            .chain(account_tables),
-    )
+    let head = std::iter::once(head).flat_map(|head| {
+        let chunk = |part: &[u8]| Bytes::from([&codec::encode(&Section::Head), part].concat());
+        Vec::from_iter(codec::encode(&head).chunks(CHUNK_BYTES).map(chunk))
+    });
+    // The tables that change quickest go first, since what changes before it is encoded is held twice.
+    Box::new(head.chain(action_tables).chain(offer_tables).chain(book_tables).chain(account_tables))
 }
 
 /// A ledger that has yet to index its offers.
@@ -208,30 +190,23 @@ pub(crate) struct Parts {
     pub actions: Actions,
     pub offers: Stored,
     keeper: Keeper,
-    salts: Salts,
 }
 
 impl Parts {
     /// The state at genesis.
     pub fn new(origin: &Origin) -> Parts {
         let accounts = Accounts::new(Directory::new(origin.opening.clone(), origin.group));
-        let (head, actions, offers, keeper, salts) = Default::default();
-        Parts { head, accounts, actions, offers, keeper, salts }
+        let (head, actions, offers, keeper) = Default::default();
+        Parts { head, accounts, actions, offers, keeper }
     }
 
     pub fn decode(origin: &Origin, chunks: &[Bytes]) -> Result<Parts, DecodeError> {
         let (mut parts, mut head) = (Parts::new(origin), Vec::new());
-        let mut tidings = None;
-        let mut waiters = Vec::new();
         let mut books = crate::keeper::saving::Tables::default();
         for chunk in chunks {
             let (section, bytes) = postcard::take_from_bytes(chunk)?;
-            match section {
-                Section::Head => head.extend_from_slice(bytes),
-                Section::Tidings => tidings = Some(codec::decode(bytes)?),
-                Section::Waiters => read_rows(bytes, |fill| waiters.push(fill))?,
-                Section::Salts => parts.salts = Salts(Some(codec::decode(bytes)?)),
-                _ => {}
+            if let Section::Head = section {
+                head.extend_from_slice(bytes);
             }
             parts.accounts.load(section, bytes)?;
             parts.actions.load(section, bytes)?;
@@ -240,8 +215,7 @@ impl Parts {
         }
         parts.head = codec::decode(&head)?;
         parts.keeper = Keeper::restore(&parts.head.keeper, books)?;
-        parts.head.members.tidings = tidings;
-        parts.head.engine.restore_waiters(waiters);
+        parts.head.engine.restore_waiters(std::mem::take(&mut parts.head.waiters));
         parts.checked(origin)
     }
 
@@ -256,10 +230,8 @@ impl Parts {
     }
 
     pub fn assemble(self, origin: &Origin) -> Exchange {
-        let (
-            Parts { head, accounts, actions, offers, keeper, salts },
-            Origin { genesis, group, .. },
-        ) = (self, origin);
+        let (Parts { head, accounts, actions, offers, keeper }, Origin { genesis, group, .. }) =
+            (self, origin);
         let genesis = &std::sync::Arc::new(head.listings.admissions.network(genesis, *group));
         head.listings.changed().for_each(|listing| genesis.learn_listing(*group, listing));
         let cx = Context {
@@ -288,7 +260,7 @@ impl Parts {
             members: head.members,
             sealing: head.sealing,
             upgrade: head.upgrade,
-            salts,
+            salts: head.salts,
             exposures: None,
             lacking: None,
             cx,

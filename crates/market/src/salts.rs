@@ -4,9 +4,10 @@
 //! have seen all of: the signatures of the requests that the group has ever ordered.
 
 use harbourline_types::{Digest, Height, Input, Tag, codec};
+use serde::{Deserialize, Serialize};
 
 /// The hash so far, once an input has added to it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Salts(pub Option<Digest>);
 
 /// As much of an input as an outsider could not guess.

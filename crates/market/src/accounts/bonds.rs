@@ -3,7 +3,7 @@
 use crate::accounts::{AccountNo, Accounts};
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::context::Context;
-use crate::tables::{Key, Keyed};
+use crate::tables::{Key, Keyed, keyed};
 use harbourline_types::{Account, ActionId, Atoms, Millis, Output, Party, Record, limits};
 use serde::{Deserialize, Serialize};
 
@@ -18,13 +18,7 @@ pub struct Bond {
     pub amount: Atoms,
 }
 
-impl Keyed for Bond {
-    type Key = Key;
-
-    fn key(&self) -> &Key {
-        &self.key
-    }
-}
+keyed!(Bond, key: Key);
 
 impl Accounts {
     /// What the issuer still holds belongs to no trader, so it does not raise the bond.

@@ -4,7 +4,7 @@
 use crate::accounts::{AccountNo, Accounts};
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::context::Context;
-use crate::tables::{Expiring, Keyed};
+use crate::tables::{Expiring, keyed};
 use harbourline_types::{Account, Atoms, Millis, Output, Query, Record};
 use serde::{Deserialize, Serialize};
 
@@ -30,21 +30,9 @@ pub struct Pool {
     pub amount: Atoms,
 }
 
-impl Keyed for Listed {
-    type Key = u32;
+keyed!(Listed, payee: u32);
 
-    fn key(&self) -> &u32 {
-        &self.payee
-    }
-}
-
-impl Keyed for Pool {
-    type Key = Account;
-
-    fn key(&self) -> &Account {
-        &self.payee
-    }
-}
+keyed!(Pool, payee: Account);
 
 /// Each entry is filed by its `day`. Few accounts have a pool, so that table is quick to ask.
 #[derive(Clone, Debug, Default)]

@@ -4,7 +4,7 @@
 use crate::accounts::Accounts;
 use crate::actions::Verdict;
 use crate::context::Context;
-use crate::tables::{Expiring, Keyed};
+use crate::tables::{Expiring, keyed};
 pub use harbourline_types::Serial;
 use harbourline_types::{
     Account, Action, GroupId, Height, MarketId, Millis, PublicKey, Reason, Request,
@@ -62,13 +62,7 @@ pub struct Stopped {
     stops: Vec<Stop>,
 }
 
-impl Keyed for Stopped {
-    type Key = Account;
-
-    fn key(&self) -> &Account {
-        &self.owner
-    }
-}
+keyed!(Stopped, owner: Account);
 
 /// Filed by the group's uptime at the account's latest stop. An order's lookup tries each of the few buckets.
 #[derive(Clone, Debug, Default)]

@@ -3,7 +3,7 @@
 
 use crate::accounts::stops::{Serial, Signing};
 use crate::context::Context;
-use crate::tables::{Expiring, Keyed};
+use crate::tables::{Expiring, keyed};
 use harbourline_types::{Account, Height};
 use serde::{Deserialize, Serialize};
 
@@ -14,13 +14,7 @@ pub struct Firing {
     height: Height,
 }
 
-impl Keyed for Firing {
-    type Key = (Account, u32);
-
-    fn key(&self) -> &(Account, u32) {
-        &self.session
-    }
-}
+keyed!(Firing, session: (Account, u32));
 
 /// Filed by the group's uptime. A lookup tries each of the few buckets.
 #[derive(Clone, Debug, Default)]

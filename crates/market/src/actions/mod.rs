@@ -13,13 +13,13 @@ mod tries;
 
 use crate::actions::horizon::Horizon;
 use crate::actions::lapsed::Lapsed;
-use crate::actions::names::Names;
+use crate::actions::names::{Limits, Names};
 use crate::actions::retries::Retries;
 use crate::actions::tries::Tries;
 use crate::checkpoint::{Section, buckets, read_bucket};
 use crate::context::Context;
 use crate::offers::Offer;
-use crate::tables::{Expiring, Key, Keyed, Lookup, Mark};
+use crate::tables::{Expiring, Key, Keyed, Lookup, Mark, keyed};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::{ActionId, Bytes, Lots, Millis, Output, Party, Reason, Record};
 use serde::{Deserialize, Serialize};
@@ -64,7 +64,7 @@ pub struct Actions {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct SavedActions(BTreeMap<Key, Stage>, Horizon);
+pub struct SavedActions(BTreeMap<Key, Stage>, Horizon, Limits);
 
 impl Actions {
     /// Starts an action of which nothing is known.
@@ -200,7 +200,10 @@ impl Actions {
             .chain(buckets(Section::Lapsed, self.lapsed.0.freeze()))
             .chain(buckets(Section::Tries, self.tries.0.freeze()))
             .chain(buckets(Section::Retries, self.retries.0.freeze()));
-        (SavedActions(self.under_way.sorted(), self.horizon.clone()), tables)
+        (
+            SavedActions(self.under_way.sorted(), self.horizon.clone(), self.names.limits.clone()),
+            tables,
+        )
     }
 
     /// Takes a chunk if it is one of those that [`Actions::save`] gives.
@@ -216,7 +219,8 @@ impl Actions {
         }
     }
 
-    pub fn restored(mut self, SavedActions(under_way, horizon): SavedActions) -> Actions {
+    pub fn restored(mut self, SavedActions(under_way, horizon, limits): SavedActions) -> Actions {
+        self.names.limits = limits;
         under_way.into_iter().for_each(|(key, stage)| _ = self.under_way.insert(key, stage));
         Actions { horizon, ..self }
     }
@@ -230,13 +234,7 @@ pub struct Ended {
     pub filled: Lots,
 }
 
-impl Keyed for Ended {
-    type Key = Key;
-
-    fn key(&self) -> &Key {
-        &self.key
-    }
-}
+keyed!(Ended, key: Key);
 
 impl Keyed for Party {
     type Key = Party;

@@ -10,9 +10,10 @@ use crate::actions::Ended;
 use crate::actions::names::open::OpenNames;
 use crate::actions::names::series::{Numbered, Ranges};
 use crate::actions::names::traces::Traces;
-use crate::checkpoint::{Section, buckets, read_bucket, read_rows, table, whole};
+use crate::checkpoint::{Section, buckets, read_bucket};
 use crate::context::Context;
-use crate::tables::{Expiring, Key, Keyed, warm};
+use crate::rows::Term;
+use crate::tables::{Expiring, Key, Keyed, keyed, warm};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
@@ -23,16 +24,8 @@ use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-/// How long an action keeps its client id once it is over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Term {
-    Minute,
-    Day,
-    Ever,
-}
-
 impl Term {
-    pub fn of(action: &Action) -> Term {
+    pub(crate) fn of(action: &Action) -> Term {
         match action {
             Action::Place(_) | Action::Take { .. } | Action::Sweep { .. } => Term::Day,
             Action::Transfer { .. } => Term::Ever,
@@ -165,12 +158,18 @@ pub struct Lapsing {
     at: Millis,
 }
 
-impl Keyed for Lapsing {
-    type Key = Name;
+keyed!(Lapsing, name: Name);
 
-    fn key(&self) -> &Name {
-        &self.name
-    }
+/// What limits a search for a client id.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Limits {
+    /// When format 4 last gave an order's id only a minute, for want of room.
+    pub cut_short_at: Option<Millis>,
+    /// No id is known of an action that ended before this.
+    pub known_from: Option<Millis>,
+    /// The markets between other groups in which this one's sweeps have traded, and when they last did.
+    /// It hears of no listing there.
+    pub swept: BTreeMap<MarketId, Millis>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -187,15 +186,9 @@ pub struct Names {
     pub ranges: Ranges,
     /// Whether `orders` was full as this commit began.
     is_crowded: bool,
-    /// When format 4 last gave an order's id only a minute, for want of room.
-    pub cut_short_at: Option<Millis>,
     /// Those of the last minute before an upgrade. Only a retry shows which term one has.
     inherited: Expiring<Lapsing, { Millis::MAX }>,
-    /// The start of that minute. No id is known of an action that ended earlier.
-    pub known_from: Option<Millis>,
-    /// The markets between other groups in which this one's sweeps have traded, and when they last did.
-    /// It hears of no listing there.
-    pub swept: BTreeMap<MarketId, Millis>,
+    pub limits: Limits,
     /// During an import, whether its rows give orders names of their own.
     are_rows_apart: bool,
 }
@@ -302,11 +295,8 @@ impl Names {
             .chain(buckets(Section::Lapsing, self.lapsing.freeze()))
             .chain(buckets(Section::OrderIds, self.orders.freeze()))
             .chain(buckets(Section::TransferIds, self.transfers.freeze()))
-            .chain(whole(Section::CutShort, self.cut_short_at))
             .chain(buckets(Section::InheritedIds, self.inherited.freeze()))
-            .chain(whole(Section::IdsKnownFrom, self.known_from))
             .chain(self.ranges.save())
-            .chain(table(Section::Swept, self.swept.clone().into_iter().map(Some)))
     }
 
     pub(super) fn load(&mut self, section: Section, bytes: &[u8]) -> Result<(), DecodeError> {
@@ -316,10 +306,7 @@ impl Names {
             Section::Lapsing(at) => read_bucket(bytes, at, &mut self.lapsing),
             Section::OrderIds(at) => read_bucket(bytes, at, &mut self.orders),
             Section::TransferIds(at) => read_bucket(bytes, at, &mut self.transfers),
-            Section::CutShort => codec::decode(bytes).map(|at| self.cut_short_at = Some(at)),
             Section::InheritedIds(at) => read_bucket(bytes, at, &mut self.inherited),
-            Section::IdsKnownFrom => codec::decode(bytes).map(|at| self.known_from = Some(at)),
-            Section::Swept => read_rows(bytes, |(market, at)| _ = self.swept.insert(market, at)),
             Section::Traces => self.traces.load(bytes),
             _ => self.ranges.load(section, bytes),
         }

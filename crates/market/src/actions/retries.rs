@@ -1,7 +1,7 @@
 //! The order that each retry found under its client id (O9). A trader whose retry went unanswered
 //! has only the retry's id to take that order back by.
 
-use crate::tables::{Expiring, Key, Keyed};
+use crate::tables::{Expiring, Key, keyed};
 use harbourline_types::limits::ORDER_ID_MS;
 use harbourline_types::{Account, Millis};
 use serde::{Deserialize, Serialize};
@@ -13,13 +13,7 @@ pub struct Retry {
     pub owner: Account,
 }
 
-impl Keyed for Retry {
-    type Key = Key;
-
-    fn key(&self) -> &Key {
-        &self.id
-    }
-}
+keyed!(Retry, id: Key);
 
 /// Filed by their admit-by times.
 #[derive(Clone, Debug, Default)]

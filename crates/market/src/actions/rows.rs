@@ -32,7 +32,14 @@ impl Actions {
             .chain(self.barred.frozen().map(|(until, order)| Row::Barred { order, until }))
             .chain([Row::Horizon(self.horizon.0.iter().copied().collect())])
             .chain(self.names.rows(group))
-            .chain(self.names.swept.clone().into_iter().map(|(market, at)| Row::Swept(market, at)))
+            .chain(
+                self.names
+                    .limits
+                    .swept
+                    .clone()
+                    .into_iter()
+                    .map(|(market, at)| Row::Swept(market, at)),
+            )
             .chain(self.retries.0.frozen().map(retry))
     }
 
@@ -48,7 +55,7 @@ impl Actions {
             Row::Retry { id, first, owner } => {
                 self.retries.note((&id).into(), (&first).into(), owner)
             }
-            Row::Swept(market, at) => _ = self.names.swept.insert(market, at),
+            Row::Swept(market, at) => _ = self.names.limits.swept.insert(market, at),
             other => return self.names.import(other),
         }
         None

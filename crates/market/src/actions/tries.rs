@@ -4,7 +4,7 @@
 use crate::actions::Verdict;
 use crate::actions::names::{Name, Named};
 use crate::context::Context;
-use crate::tables::{Expiring, Keyed};
+use crate::tables::{Expiring, keyed};
 use harbourline_types::{Height, Millis, Reason, Request};
 use serde::{Deserialize, Serialize};
 
@@ -15,13 +15,7 @@ pub struct Refusal {
     height: Height,
 }
 
-impl Keyed for Refusal {
-    type Key = Name;
-
-    fn key(&self) -> &Name {
-        &self.name
-    }
-}
+keyed!(Refusal, name: Name);
 
 /// Filed by the group's uptime. A lookup tries each of the few buckets.
 #[derive(Clone, Debug, Default)]

@@ -1,9 +1,10 @@
 //! An id that a trader chose lets one action run, however often it is signed (O9).
 
 use crate::actions::names::series::Numbered;
-use crate::actions::names::{BOND_OWED, Fingerprint, Name, Named, Term};
+use crate::actions::names::{BOND_OWED, Fingerprint, Name, Named};
 use crate::actions::{Actions, Ended, Verdict};
 use crate::exchange::Exchange;
+use crate::rows::Term;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
     Action, ClientId, Duplicate, Fate, Millis, Output, Party, Reason, Record, Request,
@@ -287,10 +288,10 @@ impl Exchange {
             true => self.cx.now.saturating_sub(MOST_AHEAD_MS),
             false => earliest,
         };
-        if self.actions.names.known_from.is_some_and(|from| known_since < from) {
+        if self.actions.names.limits.known_from.is_some_and(|from| known_since < from) {
             return true;
         }
-        let is_cut_short = self.actions.names.cut_short_at.is_some_and(|at| at >= earliest);
+        let is_cut_short = self.actions.names.limits.cut_short_at.is_some_and(|at| at >= earliest);
         let held_for = match term {
             Term::Ever => return false,
             _ if self.is_ahead(time, MOST_AHEAD_MS) => return true,

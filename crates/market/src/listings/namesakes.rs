@@ -17,7 +17,7 @@ impl Exchange {
         let groups = |id| self.cx.genesis.market(id).map(|it| (it.base, it.quote));
         let name = |id| self.cx.genesis.market_name(id).map(|it| it.to_uppercase());
         let mut others = self.cx.markets_served();
-        others.extend(self.actions.names.swept.keys());
+        others.extend(self.actions.names.limits.swept.keys());
         others.retain(|id| {
             *id != market && groups(*id) == groups(market) && name(*id) == name(market)
         });
@@ -45,8 +45,9 @@ impl Exchange {
             changes.extend(self.namesakes(from).into_iter().chain([from]).map(|to| (from, to)));
         }
         let age = |it: Listing| (it.state() != MarketState::Delisted, it.since);
-        let swept =
-            |market| self.actions.names.swept.get(&market).map_or((true, 0), |at| (false, *at));
+        let swept = |market| {
+            self.actions.names.limits.swept.get(&market).map_or((true, 0), |at| (false, *at))
+        };
         changes.sort_by_key(|(_, to)| Reverse(self.cx.listing(*to).map_or(swept(*to), age)));
         // The first try's markets were open together, so undoing one listing after another comes to them.
         let as_they_were = changes.iter().scan(Choice::new(), |choice, (from, to)| {

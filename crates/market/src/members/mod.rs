@@ -40,9 +40,8 @@ pub struct Members {
     pub(crate) inquiries: Inquiries,
     revision: u64,
     disclosures: Disclosures,
-    /// Of the last handover, once they are sent. They have a section of their own.
-    #[serde(skip)]
-    pub(crate) tidings: Option<Tidings>,
+    /// Of the last handover, once they are sent.
+    tidings: Option<Tidings>,
     /// Whether they are unheard, and bar any choice.
     awaits_others: bool,
     #[serde(skip)]

@@ -49,7 +49,8 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
                 parts.offers.push(Offer { flags: Flags::arriving(tif), ..offer(*row) })
             }
             Row::Admissions(admissions) => parts.set_admissions(admissions),
-            row @ Row::Horizon(_) => rest.push(row),
+            // These are in a checkpoint's head, which has yet to be put in place.
+            row @ (Row::Horizon(_) | Row::Swept(..) | Row::IdLimits { .. }) => rest.push(row),
             row => rest.extend(parts.accounts.import(row).and_then(|it| parts.actions.import(it))),
         }
     }
@@ -93,7 +94,7 @@ impl Exchange {
             Row::Clock { group, time } => self.cx.clocks.import(group, time),
             Row::ClocksSince(_) => {}
             Row::Locks(dealt) => self.sealing.go_on_from(*dealt),
-            Row::Horizon(_) => _ = self.actions.import(row),
+            Row::Horizon(_) | Row::Swept(..) | Row::IdLimits { .. } => _ = self.actions.import(row),
             Row::Feed { .. } | Row::Lead { .. } | Row::NamedUntil { .. } | Row::Charts(..) => {
                 self.feeds.import(row, self.cx.now)
             }

@@ -70,7 +70,7 @@ pub enum Row {
     EndedId {
         name: [u8; 16],
         action: [u8; 8],
-        term: Option<IdTerm>,
+        term: Option<Term>,
         answer: Answer,
         at: Millis,
     },
@@ -264,8 +264,8 @@ pub struct Answer {
 }
 
 /// How long a client id outlasts its action (O9).
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum IdTerm {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Term {
     Minute,
     Day,
     Ever,
@@ -278,7 +278,7 @@ pub struct OpenIdRow {
     pub name: [u8; 16],
     /// A hash of the action.
     pub action: [u8; 8],
-    pub term: IdTerm,
+    pub term: Term,
     pub id: ActionId,
     pub text: Box<str>,
     pub bonded_until: Option<Millis>,

@@ -115,7 +115,7 @@ impl Exchange {
         if !sweep.fills.is_empty() {
             let markets = sweep.open.legs.iter().map(|leg| leg.limit.market);
             let others = markets.filter(|market| !self.cx.serves(*market));
-            self.actions.names.swept.extend(others.map(|market| (market, self.cx.now)));
+            self.actions.names.limits.swept.extend(others.map(|market| (market, self.cx.now)));
         }
         let Party { order: id, owner } = sweep.party();
         let (receipt, mut fills, filled) =

@@ -5,8 +5,7 @@
 
 use crate::context::Context;
 use crate::sweeps::Staked;
-use crate::sweeps::rivals::Rivals;
-use crate::sweeps::rivals::Turn;
+use crate::sweeps::rivals::{Rivals, Turn};
 use crate::waiting::Timer;
 use harbourline_types::{ActionId, Lots, Millis, Open, Trade};
 

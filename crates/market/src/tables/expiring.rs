@@ -13,6 +13,20 @@ pub trait Keyed: Clone {
     fn key(&self) -> &Self::Key;
 }
 
+/// Makes one field of an entry its key.
+macro_rules! keyed {
+    ($entry:ty, $field:ident: $key:ty) => {
+        impl crate::tables::Keyed for $entry {
+            type Key = $key;
+
+            fn key(&self) -> &$key {
+                &self.$field
+            }
+        }
+    };
+}
+pub(crate) use keyed;
+
 #[derive(Clone, Debug)]
 struct Bucket<T> {
     entries: Paged<T>,

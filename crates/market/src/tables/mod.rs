@@ -8,6 +8,7 @@ mod lookup;
 mod short;
 
 pub use by_key::ByKey;
+pub(crate) use expiring::keyed;
 pub use expiring::{Expiring, Keyed};
 pub use harbourline_flow::warm;
 pub use harbourline_tables::{Index, Paged, Sorted};

@@ -191,7 +191,7 @@ fn ids_hold_across_an_upgrade_from_when_all_actions_shared_them() {
 
 #[test]
 fn an_open_order_to_which_format_4_gave_the_short_term_keeps_its_id() {
-    use harbourline_market::rows::{IdTerm, Row};
+    use harbourline_market::rows::{Row, Term};
     let mut s = crowded_group();
     let quote = Action::Place(Order::new(sell(99, 1), Gtc));
     let first = named(&mut s, 0, "quote", &quote);
@@ -199,7 +199,7 @@ fn an_open_order_to_which_format_4_gave_the_short_term_keeps_its_id() {
         Row::OrdersApart => Row::IdLimits { known_from: None, cut_short_at: None },
         Row::OpenId(mut open) => {
             let plain = Digest::of(&[&account(0).0, &b"quote"[..]].concat());
-            (open.name, open.term) = (*plain.0.first_chunk().unwrap(), IdTerm::Minute);
+            (open.name, open.term) = (*plain.0.first_chunk().unwrap(), Term::Minute);
             Row::OpenId(open)
         }
         other => other,

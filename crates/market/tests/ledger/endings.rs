@@ -366,19 +366,14 @@ fn a_replacement_that_takes_holds_up_no_later_order_and_keeps_only_what_it_needs
 }
 
 #[test]
-#[should_panic(expected = "the offer was hidden")]
-fn known_issue_a_replacement_that_is_not_placed_keeps_an_offer_from_a_later_order() {
+fn a_replacement_that_is_not_placed_keeps_no_offer_from_a_later_order() {
     let mut s = Script::delaying((2, 3), DELAY);
     let offer = s.rest(0, sell(200, 1));
     s.rest(1, buy(100, 1));
     let new = s.act(0, BASE, replacing(offer, sell(100, 1), Gtc));
     s.place(1, buy(200, 1), Ioc);
     let (began, ioc) = (s.now, s.place(2, sell(100, 1), Ioc));
-    assert_eq!(
-        [new, ioc].map(|id| s.outcome(id)),
-        [Err(Reason::NothingToReplace), Ok(1)],
-        "the offer was hidden"
-    );
+    assert_eq!([new, ioc].map(|id| s.outcome(id)), [Err(Reason::NothingToReplace), Ok(1)]);
     assert!(s.now - began < DELAY + 30);
     s.finish();
 }

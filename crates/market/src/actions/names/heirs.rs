@@ -5,7 +5,8 @@
 //! apart from the first order's, which a retry of that one must still get.
 
 use crate::actions::Ended;
-use crate::actions::names::{Fingerprint, Lapsing, Name, Named, Names, Term};
+use crate::actions::names::{Fingerprint, Lapsing, Name, Named, Names};
+use crate::rows::Term;
 use crate::tables::Key;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{Account, ClientId, Millis, Reason};

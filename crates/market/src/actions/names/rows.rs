@@ -1,18 +1,13 @@
 //! Client ids as the rows of an upgrade (V3).
 
-use crate::actions::names::{Fingerprint, Lapsing, Name, Named, Names, Term};
-use crate::rows::{IdTerm, OpenIdRow, Row};
+use crate::actions::names::{Fingerprint, Lapsing, Name, Named, Names};
+use crate::rows::{OpenIdRow, Row, Term};
 use harbourline_types::{ActionId, GroupId};
 
 impl Names {
     pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
         let row = move |named| {
             let Named { name, key, action, text, term, bonded_until, .. } = named;
-            let term = match term {
-                Term::Minute => IdTerm::Minute,
-                Term::Day => IdTerm::Day,
-                Term::Ever => IdTerm::Ever,
-            };
             let (name, action, id) = (name.0, action.0, key.id(group));
             Box::new(OpenIdRow { name, action, term, id, text, bonded_until })
         };
@@ -34,11 +29,14 @@ impl Names {
         [Row::OrdersApart]
             .into_iter()
             .chain(open)
-            .chain(self.lapsing.frozen().map(ended(Some(IdTerm::Minute))))
-            .chain(self.orders.frozen().map(ended(Some(IdTerm::Day))))
-            .chain(self.transfers.frozen().map(ended(Some(IdTerm::Ever))))
+            .chain(self.lapsing.frozen().map(ended(Some(Term::Minute))))
+            .chain(self.orders.frozen().map(ended(Some(Term::Day))))
+            .chain(self.transfers.frozen().map(ended(Some(Term::Ever))))
             .chain(self.inherited.frozen().map(ended(None)))
-            .chain([Row::IdLimits { known_from: self.known_from, cut_short_at: self.cut_short_at }])
+            .chain([Row::IdLimits {
+                known_from: self.limits.known_from,
+                cut_short_at: self.limits.cut_short_at,
+            }])
             .chain(self.traces.rows())
             .chain(self.ranges.rows())
     }
@@ -61,11 +59,6 @@ impl Names {
             Row::OrdersApart => self.are_rows_apart = true,
             Row::OpenId(row) => {
                 let OpenIdRow { name, action, term, id, text, bonded_until } = *row;
-                let term = match term {
-                    IdTerm::Minute => Term::Minute,
-                    IdTerm::Day => Term::Day,
-                    IdTerm::Ever => Term::Ever,
-                };
                 let (name, action, key) = (Name(name), Fingerprint(action), (&id).into());
                 self.open.insert(Named {
                     name: if term == Term::Day { of_order(name) } else { name },
@@ -91,18 +84,18 @@ impl Names {
                 // Older rows do not tell which of those with a short term were orders.
                 let either = [name, of_order(name)].map(|name| Lapsing { name, ..over.clone() });
                 match term {
-                    Some(IdTerm::Minute) => {
+                    Some(Term::Minute) => {
                         either.into_iter().for_each(|it| self.lapsing.put(at, it))
                     }
-                    Some(IdTerm::Day) => {
+                    Some(Term::Day) => {
                         self.orders.put(at, Lapsing { name: of_order(name), ..over })
                     }
-                    Some(IdTerm::Ever) => self.transfers.put(at, over),
+                    Some(Term::Ever) => self.transfers.put(at, over),
                     None => either.into_iter().for_each(|it| self.inherited.put(at, it)),
                 }
             }
             Row::IdLimits { known_from, cut_short_at } => {
-                (self.known_from, self.cut_short_at) = (known_from, cut_short_at);
+                (self.limits.known_from, self.limits.cut_short_at) = (known_from, cut_short_at);
             }
             Row::IdTraces(number, list) => self.traces.set_list(number, list.into()),
             other => return self.ranges.import(other),

@@ -5,7 +5,7 @@
 use crate::actions::names::shortened;
 use crate::checkpoint::{Section, buckets, read_bucket};
 use crate::rows::Row;
-use crate::tables::{Expiring, Keyed};
+use crate::tables::{Expiring, keyed};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{Account, Bytes, Millis};
@@ -66,21 +66,9 @@ struct Trend {
     credit: u16,
 }
 
-impl Keyed for Range {
-    type Key = Series;
+keyed!(Range, series: Series);
 
-    fn key(&self) -> &Series {
-        &self.series
-    }
-}
-
-impl Keyed for Trend {
-    type Key = Series;
-
-    fn key(&self) -> &Series {
-        &self.series
-    }
-}
+keyed!(Trend, series: Series);
 
 fn widen<const SPAN: Millis>(ranges: &mut Expiring<Range, SPAN>, time: Millis, new: Range) {
     let old = ranges.get(time, &new.series).copied().unwrap_or(new);
