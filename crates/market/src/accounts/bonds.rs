@@ -3,7 +3,7 @@
 use crate::accounts::{AccountNo, Accounts};
 use crate::bounds::CLOSES_PER_COMMIT;
 use crate::context::Context;
-use crate::tables::{Key, Keyed, keyed};
+use crate::tables::{Key, keyed};
 use harbourline_types::{Account, ActionId, Atoms, Millis, Output, Party, Record, limits};
 use serde::{Deserialize, Serialize};
 

@@ -13,7 +13,7 @@ use crate::actions::names::traces::Traces;
 use crate::checkpoint::{Section, buckets, read_bucket};
 use crate::context::Context;
 use crate::rows::Term;
-use crate::tables::{Expiring, Key, Keyed, keyed, warm};
+use crate::tables::{Expiring, Key, keyed, warm};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
