@@ -194,3 +194,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `edits-skip-the-fence.patch` lets a keeper's edit that takes run with no fence. It gains nothing at the p99, and any maker can use it to cancel first ([950](../950-edits-that-skip-the-fence.md)).
 
 `cancel-newest.patch` applies to `e94bc924`. On the one book, an order that meets its owner's offer then ends itself, and never that offer. It breaks O6. Only the book's tests were run, and one of the ledger's lacks an import ([976](../976-a-bid-that-meets-its-own-ask.md)).
+
+`lossy-links/` compares transports under packet loss ([1080](../1080-links-that-lose-packets.md)). Build `wire.c` and `shim.c` (`-shared -fPIC -o shim.so`) there. `rig` and `ladder` run real peers over that wire, and `held.py` shows what TCP held back. `rounds/` is a model with each transport that lost, QUIC among them; `matrix` and `fair` run it.

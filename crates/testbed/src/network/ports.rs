@@ -23,6 +23,8 @@ pub struct Port {
 pub fn reserve(address: IpAddr, runs: usize, length: u16) -> anyhow::Result<Vec<Port>> {
     let claim = |number| {
         let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, number)).ok()?;
+        // The peer's links may then bind it too, since they ask to share it. Another lock does not ask.
+        rustix::net::sockopt::set_socket_reuseaddr(&lock, true).ok()?;
         TcpListener::bind((address, number)).ok()?;
         (number != BLOCKED).then_some(Port { number, _lock: lock })
     };
@@ -56,6 +58,15 @@ mod tests {
     fn no_port_is_one_that_browsers_refuse() {
         let ports = reserve(Ipv4Addr::LOCALHOST.into(), 81, 1).unwrap();
         assert!(ports.iter().all(|port| port.number != 10_080));
+    }
+
+    #[test]
+    fn a_peers_link_can_bind_a_reserved_port_for_udp() {
+        use rustix::net::{AddressFamily, SocketType, bind, socket, sockopt};
+        let ports = reserve(Ipv4Addr::LOCALHOST.into(), 1, 1).unwrap();
+        let link = socket(AddressFamily::INET, SocketType::DGRAM, None).unwrap();
+        sockopt::set_socket_reuseaddr(&link, true).unwrap();
+        bind(&link, &std::net::SocketAddrV4::new(Ipv4Addr::LOCALHOST, ports[0].number)).unwrap();
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Links with couriers. Loopback loses nothing, so these hosts do not wait for a loss.
+//! Links with couriers. Loopback loses nothing, so most of these hosts do not wait for a loss.
 
 use super::*;
 use crate::admin::Transport;
@@ -72,6 +72,45 @@ fn a_link_that_loses_nothing_keeps_to_tcp_and_shows_its_figures() {
     assert!(a.stream().lossy.is_none() && b.stream().lossy.is_none());
     let path = &a.net.paths()[&PeerId(1)];
     assert!(path.round_trip_us > 0 && path.window_bytes > 0 && path.packets_sent > 0);
+}
+
+/// Has the kernel drop one in twenty of the packets that come to a socket. On loopback a parcel's
+/// pieces are one packet, so parity is tested only in `courier`.
+fn lose_packets_to(socket: &impl std::os::fd::AsFd) {
+    use libc::{BPF_ABS, BPF_JGT, BPF_JMP, BPF_LD, BPF_RET, SKF_AD_OFF, SKF_AD_RANDOM};
+    let step = |code: u32, skipped, value| socket2::SockFilter::new(code as u16, skipped, 0, value);
+    let program = [
+        step(BPF_LD | BPF_ABS, 0, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),
+        step(BPF_JMP | BPF_JGT, 1, u32::MAX / 20),
+        step(BPF_RET, 0, 0),
+        step(BPF_RET, 0, u32::MAX),
+    ];
+    socket2::SockRef::from(socket).attach_filter(&program).unwrap();
+}
+
+#[test]
+fn a_link_that_loses_packets_changes_to_datagrams_and_loses_no_frame() {
+    let (mut a, mut b) = linked();
+    let mut sent = 0u32;
+    let mut send_until = |a: &mut Host, b: &mut Host, done: &dyn Fn(&Host) -> bool| {
+        let deadline = Instant::now() + PATIENCE;
+        while !done(a) {
+            assert!(Instant::now() < deadline, "timed out");
+            a.send(1, &sent.to_be_bytes());
+            sent += 1;
+            a.turn();
+            b.turn();
+        }
+    };
+    lose_packets_to(&b.stream().socket.tcp);
+    send_until(&mut a, &mut b, &|a| a.sends_by(Transport::Udp));
+    lose_packets_to(&b.stream().lossy.as_ref().unwrap().udp.as_ref().unwrap().socket);
+    send_until(&mut a, &mut b, &|a| {
+        a.sends_by(Transport::Udp) && a.net.paths()[&PeerId(1)].packets_lost > 40
+    });
+
+    until(&mut [&mut a, &mut b], |hosts| hosts[1].heard.len() >= sent as usize);
+    assert!(b.heard.drain(..).eq((0..sent).map(|it| Frame(0, it.to_be_bytes().into()))));
 }
 
 #[test]
