@@ -54,7 +54,7 @@ An earlier build of the last had p99s of 528 and 527 at 0.1% and 1% with small b
 ## The decision
 
 A link stays one TCP connection, which alone says who is there and when the link is dead. A [courier](../docs/protocol/links.md) only moves its bytes. Its UDP socket is connected, so strangers have nothing new to talk to.
-That leaves two ways to carry bytes, and a transport of our own of about 1,100 lines. It replaces no mechanism. Any use of UDP needs TCP behind it, and nothing on TCP alone came near.
+That leaves two ways to carry bytes, and a transport of our own of about 1,200 lines. It replaces no mechanism. Any use of UDP needs TCP behind it, and nothing on TCP alone came near.
 
 One rule covers blocked UDP, a smaller MTU, a paused peer and a dead one: what goes unanswered twice goes by TCP.
 
@@ -112,7 +112,7 @@ It backs off, but is as unfair to Cubic as BBR is. A short queue's losses look l
 
 ## What is left
 
-- **A link never goes back to TCP for being clean,** so in time one loss or short cut gives every link a courier, and costs 6 to 9% of the peers' processor time. Going back is not safe as it stands, since TCP's window stays small after a loss: when UDP was blocked a few seconds after a cut, 17 to 20% of takers failed for 7 s. Letting the loop take a report without polling the core should save much of that cost.
+- **A link never goes back to TCP for being clean,** so in time one loss or short cut gives every link a courier, and costs 6 to 9% of the peers' processor time. Going back is not safe as it stands: when UDP was blocked a few seconds after a cut, 17 to 20% of takers failed for 7 s, probably since the cut had left TCP a small window. Letting the loop take a report without polling the core should save much of that cost.
 - Each link learns its losses alone, so a quiet one pays for its first.
 - A queue or tunnel that drops a whole batch of datagrams at once defeats parity, as long runs of losses do.
 - A stock kernel gives a UDP socket 416 KiB. The runs on one machine had that limit; the 40 machines allowed 8 MiB.
