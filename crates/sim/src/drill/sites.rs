@@ -138,3 +138,14 @@ fn figures_by_lie() {
     println!("{lies:?}");
     [room, even].into_iter().for_each(|layout| println!("{:?}", tails_beside(&lies, layout)));
 }
+
+#[test]
+#[ignore = "prints the tables in the journal"]
+fn figures_by_slowness() {
+    let peer = PeerId(1);
+    let disks = [15, 30, 60, 200].map(|ms| vec![Fault::SlowDisk(peer, ms * MILLISECOND)]);
+    let links = [30, 100, 250].map(|ms| vec![Fault::Slow(vec![peer], ms * MILLISECOND)]);
+    for faults in [vec![], vec![Fault::Pause(vec![peer])]].into_iter().chain(disks).chain(links) {
+        println!("{faults:?}: {:?}", waits_from(even, &faults, 4, 2 * SECOND));
+    }
+}
