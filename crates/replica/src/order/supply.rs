@@ -28,7 +28,8 @@ impl Order {
             Purpose::Certificates => Default::default(),
             _ => self.unsettled(if from.0 == self.position.epoch() { from.1 } else { 0 }, have),
         };
-        let withholds = |&seat: &usize| self.members[seat].withheld.is_some();
+        let withholds =
+            |&seat: &usize| self.members[seat].withheld.is_some() && !self.is_resting(cx);
         Fetch {
             run,
             number,
@@ -117,8 +118,11 @@ impl Order {
         (entries, complete): (Vec<Bytes>, bool),
         certificate: &mut dyn FnMut(Height, Signatures),
     ) -> bool {
-        let live =
-            self.signing.has_joined() && !self.is_lagging() && !self.is_resting(cx) && complete;
+        // Nobody sends a resting spare anything, so what it fetches on waking was not withheld.
+        let was_resting = self.is_resting(cx)
+            || self.has_just_woken(cx)
+            || self.excused(cx).contains(cx.me.index());
+        let live = self.signing.has_joined() && !self.is_lagging() && !was_resting && complete;
         let mut new = self.receive_entries(cx, from, entries, certificate);
         new.retain(|id| id.author != from);
         new.iter().for_each(|&id| self.members[id.author].withheld = live.then_some(id));

@@ -136,6 +136,22 @@ fn r7_a_certificate_waits_unchecked_only_while_words_are_enough() {
     assert!(matches!(hear(&[0, 1], true), (true, [2, 1, _])), "a forgery is never ordered");
 }
 
+/// It was sent nothing while it rested, so nobody has withheld what it then fetches.
+#[test]
+fn g7_a_spare_that_wakes_is_not_sent_each_block_three_times() {
+    let mut world = World::running(6, Conditions { delay: HOP, ..Conditions::default() });
+    world.load(&SOUND, 20_000, SECOND);
+    let blocks = |world: &World| world.replica(3).status().counters.blocks_made;
+    let relayed = |world: &World| SOUND.map(|p| world.replica(p).status().counters.blocks_relayed);
+    let before = (blocks(&world), relayed(&world));
+    for _ in 0..3 {
+        world.processes[2].paused_until = world.now + 200 * MS;
+        world.load(&[0, 1], 20_000, 1_100 * MS);
+    }
+    assert!(blocks(&world) > before.0 + 10, "the spare has been woken");
+    assert_eq!(relayed(&world), before.1);
+}
+
 #[test]
 fn a_handover_between_sites_loses_no_request() {
     for seed in 0..8 {
