@@ -11,4 +11,4 @@ The simulator counts every `NotSent` as turned away by brokers. A broker calls a
 
 **Fix.** None yet.
 
-**Test.** None. The seed fails at `05e49989`, but [runs differently in format 7](sim-seeds-that-wait-too-long.md).
+**Test.** `known_issue_an_order_that_is_cancelled_while_it_waits_for_room_meets_overload`. The seed fails at `05e49989`, [passed for a while](sim-seeds-that-wait-too-long.md) with no fix, and fails again since [rounds changed](../1061-vote-first.md): the same replacement, cancelled 15 ms after it was called for.

@@ -119,9 +119,7 @@ impl Order {
         certificate: &mut dyn FnMut(Height, Signatures),
     ) -> bool {
         // Nobody sends a resting spare anything, so what it fetches on waking was not withheld.
-        let was_resting = self.is_resting(cx)
-            || self.has_just_woken(cx)
-            || self.excused(cx).contains(cx.me.index());
+        let was_resting = self.is_resting(cx) || self.has_just_woken(cx);
         let live = self.signing.has_joined() && !self.is_lagging() && !was_resting && complete;
         let mut new = self.receive_entries(cx, from, entries, certificate);
         new.retain(|id| id.author != from);
