@@ -393,3 +393,5 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 977 [Mending the one book](977-mending-the-one-book.md)
 - 980 [What the one book still lacks](980-what-the-one-book-still-lacks.md)
 - 990 [A reading of format 7's checks](990-a-reading-of-format-7s-checks.md)
+- 1000 [Making the one book the only matching](1000-one-matching.md)
+- 1001 [What became of the old matching's tests](1001-the-tests-of-the-old-matching.md)

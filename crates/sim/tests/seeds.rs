@@ -173,16 +173,20 @@ fn known_issue_an_order_that_is_cancelled_while_it_waits_for_room_meets_overload
     simulate(8_135_273, &[], false).unwrap();
 }
 
+/// These failed before the one book. They too run differently now, and their bugs are open.
 #[test]
-#[should_panic(expected = "ms for sound groups")]
-fn known_issue_a_late_repeat_through_a_forging_group_waits_too_long() {
-    simulate(9_340_251, &[], false).unwrap();
+fn the_seeds_of_a_late_repeat_and_of_a_twins_stall_keep_every_promise() {
+    for seed in [9_340_251, 9_130_776] {
+        simulate(seed, &[], false).unwrap();
+    }
 }
 
 #[test]
-#[should_panic(expected = "stalled for")]
-fn known_issue_a_group_with_a_twin_stalls_too_long() {
-    simulate(9_130_776, &[], false).unwrap();
+#[should_panic(expected = "price-time priority")]
+fn known_issue_the_audit_fails_some_runs_of_a_book() {
+    for seed in [20_000_027, 20_000_035, 20_000_066, 20_000_140, 20_000_993] {
+        simulate(seed, &[], false).unwrap();
+    }
 }
 
 #[test]
