@@ -295,19 +295,22 @@ fn a_self_trade_that_ends_an_offer_or_hides_it_within_the_delay_is_caught() {
     let passed = || {
         let mut story = three_asks(50);
         story.buy(11, 1, 100, &[(20, 1, 100)]);
-        story.enter(Sell, Entry::Restore { market: 0, side: Sell, offer: id(10) });
-        story
+        let ticket = story.enter(Sell, Entry::Restore { market: 0, side: Sell, offer: id(10) });
+        story.asks_question();
+        story.answers(Vec::new());
+        story.enter(Buy, Entry::Displace { market: 0, side: Sell, offer: id(10) });
+        story.hears();
+        (story, ticket)
     };
     let ended_after = |ms| {
-        let mut story = passed();
-        let ticket = story.enter(Buy, Entry::Displace { market: 0, side: Sell, offer: id(10) });
+        let (mut story, ticket) = passed();
         story.after(ms);
         story.make(Move::Released(ticket));
         story.verdict("ends wait their turn")
     };
     assert_eq!(ended_after(50), "");
-    is_caught(ended_after(49), "by a self-trade");
-    let mut story = passed();
+    is_caught(ended_after(49), "after only 49 ms");
+    let mut story = passed().0;
     story.buy(50, 1, 100, &[(20, 1, 100)]);
     is_caught(story.verdict("no offer is passed"), "and passed");
 }

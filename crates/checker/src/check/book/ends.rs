@@ -20,7 +20,6 @@ pub fn wait_their_turn(view: &View, tally: &mut Tally) {
         placed.insert(*id, receipt.min(sent.height));
         coming.entry(order.limit.market).or_default().insert((placed[id], *id));
     }
-    let mut restored = BTreeSet::new();
     follow(view, |book, happening| {
         if book.down.is_some() {
             down_at.insert(book.market, book.now.step);
@@ -31,27 +30,7 @@ pub fn wait_their_turn(view: &View, tally: &mut Tally) {
                 let id = entry.placing().map(|it| it.party.order);
                 id.and_then(|id| Some(coming.remove(&(*placed.get(&id)?, id))));
             }
-            Happening::Runs(&Waiter { entry: &Entry::Displace { offer, .. }, .. }, _)
-                if book.offer(offer).is_some() =>
-            {
-                let has_waited = restored.contains(&offer)
-                    || book.waiters.values().any(|it| {
-                        let has_waited = book.now.time
-                            >= it.entered.time + view.genesis.cancel_delay(book.market);
-                        matches!(*it.entry, Entry::Restore { offer: id, .. } if id == offer)
-                            && has_waited
-                    });
-                require!(
-                    tally,
-                    has_waited,
-                    "{offer:?} ended at {:?} by a self-trade, ahead of its delay",
-                    book.now.at
-                );
-            }
             Happening::Runs(end, _) if end.entry.is_end() => {
-                if let Entry::Restore { offer, .. } = *end.entry {
-                    restored.insert(offer);
-                }
                 let was_down = down_at.get(&book.market) >= Some(&end.entered.step);
                 judge(book, end, was_down, coming.first().copied(), tally);
             }

@@ -65,6 +65,8 @@ pub struct Book<'a> {
     expiries: BTreeSet<(u64, Id)>,
     pub waiters: BTreeMap<Ticket, Waiter<'a>>,
     pub ties: BTreeMap<Ticket, Tie<'a>>,
+    /// The offers that are set aside, and whose end the sender has agreed to (D8).
+    displaced: BTreeSet<Id>,
     fills: HashMap<FillId, (Id, &'a [Pick])>,
     pub down: Option<Reason>,
     /// The step since which it has been down.
@@ -120,7 +122,7 @@ impl<'a> Book<'a> {
     pub fn new(view: &'a View, market: u64) -> Self {
         let terms = view.genesis.market(market);
         let at = crate::wire::Ref { group: terms.base, height: 0, index: 0 };
-        let (offers, places, expiries, waiters, ties, fills) = Default::default();
+        let (offers, places, expiries, waiters, ties, displaced, fills) = Default::default();
         Self {
             view,
             market,
@@ -132,6 +134,7 @@ impl<'a> Book<'a> {
             expiries,
             waiters,
             ties,
+            displaced,
             fills,
             down: None,
             down_since: 0,
@@ -169,6 +172,9 @@ impl<'a> Book<'a> {
                         && it.entered < end.entered.step
                         && scope.covers(it.order.serial)
                 }))
+            }
+            Entry::Restore { offer, .. } if self.displaced.contains(&offer) => {
+                Vec::from_iter(self.offer(offer))
             }
             ref entry => Vec::from_iter(entry.target().and_then(|id| self.offer(id))),
         }
@@ -238,7 +244,7 @@ impl<'a> Book<'a> {
             {
                 self.offer_mut(order).into_iter().for_each(|it| it.size = it.size.min(lots));
             }
-            Entry::Displace { offer, .. } => self.remove(offer),
+            Entry::Restore { offer, .. } if self.displaced.remove(&offer) => self.remove(offer),
             Entry::Restore { offer, .. } => {
                 self.offer_mut(offer).into_iter().for_each(|it| it.is_sure = true);
             }
@@ -408,6 +414,9 @@ impl<'a> Book<'a> {
     pub(super) fn apply(&mut self, made: &'a Move) {
         match *made {
             Move::Entered(ticket, ref entry) => {
+                if let Entry::Displace { offer, .. } = *entry {
+                    self.displaced.insert(offer);
+                }
                 self.waiters
                     .insert(ticket, Waiter { ticket, entry, entered: self.now, holds: false });
             }
