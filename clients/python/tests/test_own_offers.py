@@ -82,8 +82,10 @@ async def test_only_own_offers_that_have_closed_are_listed_as_cancelled(
     asks = [await maker.create_order(MARKET, "limit", "sell", size, 1000) for size in sizes]
     if first_size != "0.2":
         await maker.reduce_order(asks[0].id, MARKET, "0.2")
+    # The maker's order takes this once it has passed its own offers.
+    await taker.create_order(MARKET, "limit", "sell", "0.1", 1000)
     buying = asyncio.ensure_future(buy_own(way, dev, maker, key_file(maker, tmp_path / "key")))
-    while not buying.done() and await taker.fetch_best_price(MARKET, "buy"):  # noqa: ASYNC110
+    while not buying.done() and await taker.fetch_open_orders(MARKET):  # noqa: ASYNC110
         await asyncio.sleep(0.01)
     taken = await taker.create_order(MARKET, "limit", "buy", "0.3", 1000, time_in_force="IOC")
     assert str(taken.filled) == "0.300"

@@ -74,7 +74,7 @@ pub fn tell_all(view: &View, tally: &mut Tally) {
 }
 
 /// A replacement's answer says what the old order had filled, and its size counts just what that, and those
-/// before it, traded in the end.
+/// before it, traded. If that is in doubt, it does not stay.
 fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
     let Action::Place(order @ Order { replaces: Some(old), limit, .. }) = act.action else {
         return;
@@ -95,10 +95,11 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
         (least..=least + reserved).contains(&filled),
         "{id:?} was told {told:?}, and the old order filled {filled}"
     );
-    let to_count = if act.request.counts_fills() { before + filled } else { 0 };
+    let to_count = if act.request.counts_fills() { before + least } else { 0 };
     require!(tally, counted == to_count, "{id:?} counts {counted}, and not {to_count}");
-    let adds_up = !act.request.counts_fills() || counted == before + least + reserved;
-    require!(tally, adds_up, "{id:?} was told {told:?}, which does not add up");
+    let is_known =
+        reserved == 0 || !act.request.counts_fills() || act.is_unplaced() || act.is_contended();
+    require!(tally, is_known, "{id:?} stayed, though it was told {told:?}");
     // It was sized by what had been picked. If less than that traded, it must not stay.
     let is_sized = act.is_unplaced()
         || act.counted() == counted
@@ -123,6 +124,7 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
             Reason::GroupUnreachable => true,
             // Only beside a fault or a hidden offer, which `book::hidden` sees to.
             Reason::Contended => true,
+            Reason::InDoubt => reserved > 0,
             // Fills held all that was left of the old offer.
             Reason::NothingToReplace => {
                 view.acts[old].resting().is_some_and(|it| it.limit.lots == least + reserved)

@@ -34,13 +34,7 @@ pub fn none_passed(view: &View, tally: &mut Tally) {
         _ if book.is_blind || book.down.is_some() => {}
         Happening::Runs(waiter, picks) => {
             if let [want] = book.wants(waiter.entry)[..] {
-                judge_picks(
-                    book,
-                    want,
-                    (matches!(waiter.entry, Entry::Sweep(_)), u64::MAX),
-                    picks,
-                    tally,
-                );
+                judge_picks(book, want, matches!(waiter.entry, Entry::Sweep(_)), picks, tally);
             }
         }
         Happening::Uncrosses(id, picks) => judge_uncrossing(book, id, picks, tally),
@@ -62,21 +56,15 @@ fn want_of(offer: &Offer) -> Want<'static> {
     Want { id: offer.id(), owner: offer.owner(), limit, named: &[], is_all_or_none: false }
 }
 
-/// `newer` is the age of a taker that rests. It passes those that are newer still.
-fn judge_picks(
-    book: &Book,
-    want: Want,
-    (is_sweep, newer): (bool, u64),
-    picks: &[Pick],
-    tally: &mut Tally,
-) {
+/// A taker that rests passes the offers that are newer than itself.
+fn judge_picks(book: &Book, want: Want, is_sweep: bool, picks: &[Pick], tally: &mut Tally) {
     let Some(last) =
         picks.iter().filter_map(|it| book.offer(it.maker)).max_by_key(|it| it.priority)
     else {
         return;
     };
-    let best =
-        book.left_for(want, is_sweep, picks).into_iter().map(|it| it.0).find(|it| it.age < newer);
+    let is_older = |it: &&Offer| book.offer(want.id).is_none_or(|taker| !taker.may_be_older(it));
+    let best = book.left_for(want, is_sweep, picks).into_iter().map(|it| it.0).find(is_older);
     let passed = best.filter(|it| it.priority < last.priority).map(Offer::id);
     let (id, taken, at) = (want.id, last.id(), book.now.at);
     require!(tally, passed.is_none(), "{id:?} took {taken:?} at {at:?}, and passed {passed:?}");
@@ -86,21 +74,23 @@ fn judge_picks(
 fn judge_uncrossing(book: &Book, id: Id, picks: &[Pick], tally: &mut Tally) {
     let (taker, at) = (book.offer(id), book.now.at);
     let is_newer = |taker: &&Offer| {
-        let is_older =
-            |it: &Offer| it.age < taker.age || it.rested_down && it.order.date == taker.order.date;
+        let is_older = |it: &Offer| it.may_be_older(taker);
         taker.free() >= lots_of(picks, None)
             && picks.iter().filter_map(|it| book.offer(it.maker)).all(is_older)
     };
     let taker = taker.filter(is_newer);
     require!(tally, taker.is_some(), "{id:?} took at {at:?}, and was not the newer of a cross");
     let Some(taker) = taker else { return };
-    judge_picks(book, want_of(taker), (false, taker.age), picks, tally);
+    judge_picks(book, want_of(taker), false, picks, tally);
     if let Some(maker) = picks.first().and_then(|it| book.offer(it.maker)) {
-        let is_ahead = |it: &&Offer| match (it.rested_down, taker.rested_down) {
-            (true, true) => it.age < taker.age && it.order.date < taker.order.date,
-            (false, true) => true,
-            (true, false) => false,
-            (false, false) => it.priority < taker.priority,
+        let is_ahead = |it: &&Offer| {
+            let (is_older, is_better) = (!taker.may_be_older(it), it.priority < taker.priority);
+            match it.rested_down || taker.rested_down {
+                true => {
+                    is_older && (is_better || book.came_up == at.height && !it.may_be_older(maker))
+                }
+                false => is_better,
+            }
         };
         let mut rivals = book.left_for(want_of(maker), false, &[]).into_iter().map(|it| it.0);
         let ahead = rivals.find(is_ahead).map(Offer::id);

@@ -13,9 +13,8 @@ pub type Priority = (Side, u64, u64);
 pub struct Offer<'a> {
     pub order: &'a Placing,
     pub priority: Priority,
-    /// Says which of two that cross is the newer: the step at which it came to rest, unless its book was down (D16).
-    pub age: u64,
-    /// Until the end of the commit in which that book came up.
+    /// When it came to rest, or its entry's date if the book was down.
+    pub date: u64,
     pub rested_down: bool,
     /// The step at which its entry came.
     entered: u64,
@@ -69,9 +68,8 @@ pub struct Book<'a> {
     displaced: BTreeSet<Id>,
     fills: HashMap<FillId, (Id, &'a [Pick])>,
     pub down: Option<Reason>,
-    /// The step since which it has been down.
-    down_since: u64,
-    has_come_up: bool,
+    /// The last commit in which it came up.
+    pub came_up: u64,
     /// The last question whose answer the keeper has told it of.
     pub heard: u64,
     /// While picks that made no fill have yet to come back.
@@ -85,6 +83,15 @@ impl Offer<'_> {
 
     pub fn owner(&self) -> Key {
         self.order.party.owner
+    }
+
+    /// Of two that cross, the one that came to rest first is the older. If their book was down for either, their dates say,
+    /// and each may be in a tie (D16).
+    pub fn may_be_older(&self, other: &Self) -> bool {
+        match self.rested_down || other.rested_down {
+            true => self.date <= other.date,
+            false => self.priority.2 < other.priority.2,
+        }
     }
 
     /// Whether a reduction to this size leaves nothing of it, and so is a cancel (D11).
@@ -137,8 +144,7 @@ impl<'a> Book<'a> {
             displaced,
             fills,
             down: None,
-            down_since: 0,
-            has_come_up: false,
+            came_up: 0,
             heard: 0,
             is_blind: false,
         }
@@ -217,9 +223,6 @@ impl<'a> Book<'a> {
     /// Takes a commit's time, at which offers expire (D14).
     pub(super) fn begin(&mut self, commit: &Certified) {
         (self.now.at, self.now.time) = (commit.at, commit.time);
-        if self.down.is_none() && std::mem::take(&mut self.has_come_up) {
-            self.offers.values_mut().for_each(|it| it.rested_down = false);
-        }
         while let Some((_, id)) = self.expiries.first().copied().filter(|it| it.0 <= commit.time) {
             self.expiries.pop_first();
             self.remove(id);
@@ -262,10 +265,10 @@ impl<'a> Book<'a> {
             let is_sure = was_sure
                 && !self.stops_at_own(order)
                 && !self.view.acts.get(&id).is_some_and(|it| it.is_contended());
-            let (entered, age, rested_down) =
-                (waiter.entered.step, self.now.step, self.down.is_some());
+            let date = if self.down.is_some() { order.date } else { self.now.time };
+            let (entered, rested_down) = (waiter.entered.step, self.down.is_some());
             let offer =
-                Offer { order, priority, age, rested_down, entered, size, picked, spent, is_sure };
+                Offer { order, priority, date, rested_down, entered, size, picked, spent, is_sure };
             self.offers.insert(priority, offer);
             self.places.insert(id, priority);
             self.expiries.extend(order.expires_at.map(|time| (time, id)));
@@ -296,7 +299,7 @@ impl<'a> Book<'a> {
     }
 
     /// In such a market others can take an offer that its owner has passed, until it closes (D8).
-    fn has_delay(&self) -> bool {
+    pub fn has_delay(&self) -> bool {
         self.view.genesis.cancel_delay(self.market) > 0
     }
 
@@ -326,7 +329,8 @@ impl<'a> Book<'a> {
         let bids = free(Side::Buy).take_while(|bid| crosses(bid.order.limit, best.order.limit));
         let pairs = bids.flat_map(|bid| {
             let asks = free(Side::Sell).take_while(|ask| crosses(bid.order.limit, ask.order.limit));
-            asks.map(move |ask| if ask.age < bid.age { [ask, bid] } else { [bid, ask] })
+            asks.flat_map(move |ask| [[ask, bid], [bid, ask]])
+                .filter(|[one, other]| one.may_be_older(other))
         });
         pairs.collect()
     }
@@ -399,17 +403,6 @@ impl<'a> Book<'a> {
         own_offers.iter().filter(|_| has_settled).for_each(|id| self.doubt(&[*id]));
     }
 
-    /// The orders that came to rest meanwhile count in the order of their dates, whenever they arrived (D16).
-    fn come_up(&mut self) {
-        self.has_come_up = true;
-        let since = self.down.take().map_or(u64::MAX, |_| self.down_since);
-        let mut late = Vec::from_iter(self.offers.values_mut().filter(|it| it.age > since));
-        let mut ages = Vec::from_iter(late.iter().map(|it| it.age));
-        ages.sort_unstable();
-        late.sort_by_key(|it| (it.order.date, it.age));
-        late.into_iter().zip(ages).for_each(|(offer, age)| offer.age = age);
-    }
-
     /// A move that runs no entry and states no pick.
     pub(super) fn apply(&mut self, made: &'a Move) {
         match *made {
@@ -424,12 +417,8 @@ impl<'a> Book<'a> {
             Move::Unbound => self.is_blind = false,
             Move::FillEnded(fill) => self.end_fill(fill),
             Move::SweepEnded { ticket, has_settled } => self.end_sweep(ticket, has_settled),
-            Move::Down(reason) => {
-                if self.down.replace(reason).is_none() {
-                    self.down_since = self.now.step;
-                }
-            }
-            Move::Up => self.come_up(),
+            Move::Down(reason) => self.down = Some(reason),
+            Move::Up => (self.down, self.came_up) = (None, self.now.at.height),
             Move::Waits { ticket, holds } => {
                 self.waiters.get_mut(&ticket).into_iter().for_each(|it| it.holds = holds)
             }

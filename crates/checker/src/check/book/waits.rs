@@ -5,7 +5,7 @@ use super::{Book, Happening, Waiter, Want, follow, longest_tie};
 use crate::check::view::View;
 use crate::check::{Tally, require};
 use crate::entries::{Entry, Move, Ticket};
-use crate::wire::{Key, Side};
+use crate::wire::{Key, Side, Tif};
 use std::collections::{BTreeMap, BTreeSet};
 
 fn owner_of(view: &View, entry: &Entry) -> Option<Key> {
@@ -25,12 +25,22 @@ fn owner_of(view: &View, entry: &Entry) -> Option<Key> {
 pub fn have_causes(view: &View, tally: &mut Tally) {
     // The last commit in which each had something else to wait for.
     let mut held_up = BTreeMap::<(u64, Ticket), u64>::new();
+    let (mut starved, mut delayed) = (BTreeSet::new(), BTreeSet::new());
     follow(view, |book, happening| {
+        if let Happening::Moves(&Move::Waits { ticket, .. }) = *happening
+            && book.waiters.get(&ticket).is_some_and(|it| gets_nothing(book, it))
+        {
+            starved.insert((book.market, ticket));
+        }
         let running = if let Happening::Runs(waiter, _) = *happening { Some(waiter) } else { None };
         for waiter in book.waiters.values().chain(running) {
             let mut others =
                 book.waiters.values().chain(running).filter(|it| it.ticket != waiter.ticket);
-            if others.any(|other| may_wait_for(book, waiter, other)) {
+            if passes_own_offer(book, waiter) {
+                delayed.insert((book.market, waiter.ticket));
+            }
+            let is_starved = starved.contains(&(book.market, waiter.ticket));
+            if others.any(|other| may_wait_for(book, waiter, is_starved, other)) {
                 held_up.insert((book.market, waiter.ticket), book.now.at.height);
             }
             if let Some(since) = last_tie(book, waiter) {
@@ -42,7 +52,12 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
         let Some(waiter) = running else { return };
         let held_up = held_up.remove(&(book.market, waiter.ticket)).unwrap_or_default();
         let (entry, from, at) = (waiter.entry, waiter.entered.at, book.now.at);
-        let due = own_turn(book, waiter).max(held_up);
+        let delay = delayed
+            .remove(&(book.market, waiter.ticket))
+            .then(|| view.genesis.cancel_delay(book.market));
+        let delayed =
+            delay.map_or(0, |ms| view.timeline.height_after(book.keeper, waiter.entered.time + ms));
+        let due = own_turn(book, waiter).max(held_up).max(delayed);
         require!(
             tally,
             at.height <= due,
@@ -62,6 +77,24 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
             );
         }
     });
+}
+
+/// Whether it never rests, and would now come away with nothing.
+fn gets_nothing<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> bool {
+    let never_rests =
+        waiter.entry.placing().is_some_and(|it| matches!(it.tif, Tif::Ioc | Tif::Fok));
+    let lacks = |want: Want| {
+        book.lots_left(want, false, &[]) < if want.is_all_or_none { want.limit.lots } else { 1 }
+    };
+    never_rests && book.wants(waiter.entry).into_iter().any(lacks)
+}
+
+/// Such a sweep ends that offer if it settles, and so first waits for the market's delay (D8).
+fn passes_own_offer<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> bool {
+    let meets_own = |want: Want| book.within(want).any(|it| it.owner() == want.owner);
+    matches!(waiter.entry, Entry::Sweep(_))
+        && book.has_delay()
+        && book.wants(waiter.entry).into_iter().any(meets_own)
 }
 
 fn is_alone(entry: &Entry) -> bool {
@@ -91,13 +124,19 @@ fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
 }
 
 /// One owner's entries may wait for each other. Any other waits only for an order or sweep that wants an offer of its
-/// owner's, or one that it cannot pass: a sweep or a take for any that it wants, and an order for one far from its limit.
-fn may_wait_for<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>) -> bool {
+/// owner's, or one that it cannot pass: a sweep or an order that would get nothing for any that it wants,
+/// and another order for one far from its limit.
+fn may_wait_for<'a>(
+    book: &Book<'a>,
+    waiter: &Waiter<'a>,
+    is_starved: bool,
+    other: &Waiter<'a>,
+) -> bool {
     let owner = owner_of(book.view, waiter.entry);
     let cannot_pass = |offer| match waiter.entry.placing() {
         Some(order) => {
             Want::of(order).meets(offer)
-                && (order.named.is_some() || is_far_past(offer, order.limit.price))
+                && (is_starved || order.named.is_some() || is_far_past(offer, order.limit.price))
         }
         None => book.wants(waiter.entry).iter().any(|it| it.meets(offer)),
     };
@@ -134,7 +173,10 @@ pub fn no_deadlock(view: &View, tally: &mut Tally) {
             matches!(happening, Happening::Pauses | Happening::Moves(Move::SweepEnded { .. }));
         for waiter in book.waiters.values().filter(|_| is_last) {
             let Entry::Sweep(sweep) = waiter.entry else { continue };
-            if !sweep.is_alone && waiting.insert((book.market, waiter.ticket)) {
+            if !sweep.is_alone
+                && !passes_own_offer(book, waiter)
+                && waiting.insert((book.market, waiter.ticket))
+            {
                 let is_younger =
                     book.ties.values().any(|it| it.sweep.escrowed_at >= sweep.escrowed_at);
                 let (fill, at) = (sweep.fill, book.now.at);
