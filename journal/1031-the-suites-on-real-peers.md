@@ -10,6 +10,8 @@ Most had never run on it. These are all the tests outside the ledger's own that 
 | `http_streams::thousands_of_subscribers_*` | So its account changes twice. | Demands both updates, and then still a heartbeat |
 | `growing::everywhere::a_key_ends_no_offer_in_an_asset_*` | A key with both grants ended the owner's bid. It now ends only what it signed (D8). | `a_key_ends_only_offers_that_it_signed`, which has both cases |
 | Python's `test_room.py`, three failed and two hung | The mock said "crowded" only in answers to posts. A bid now takes a read as well, which cleared that. A real broker says it in every answer. | The mock does too, and its wait has a limit. |
+| Python's `test_own_offers.py` | It sent its taker once the own asks had left the best price. They now stay there until they close. | It waits for the maker's order to take another ask. The assertions are the same. |
+| The audit's `a_long_commit_passes_over_the_offer_*` | It tests an old rule of priority, and named the newest rules. | It names rules 6. |
 | The checker's `a_claim_that_is_queued_past_its_time_*` | Nothing queues. | `an_entry_that_waits_for_nothing_*`. Any `Queued` record is now a breach. |
 | `an_ioc_that_failing_sweeps_starve_*_once_the_market_is_sheltered` | No shelter | Caught with no threshold |
 | `sweeps_that_wait_for_each_other_*` | It forged queues. | `a_sweep_that_waits_behind_an_older_one_*` |

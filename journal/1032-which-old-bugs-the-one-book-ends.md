@@ -39,4 +39,4 @@ At `f1b2b451`, before the book's mending, in the dev profile, once each.
 | `panel-crossed-book-clears-*` | A cross clears slowly | Fails on its own assumption, by our reading. It waits for the ask at 60,050 to trade, but the bid reached the book last and took better ones. |
 | `known-late-stream-gives-a-last-look` | A cancel passes an order in a cut | Cannot tell. Its set-up places a bid during the cut, which now takes 2 s, so its ioc is refused. |
 
-The other bugs of priority have no script, and only tests in the ledger: a gtc that acts in parts, a lost place, a match of 64, an offer that gives way, an order behind a post-only one, refused edits, a line that is held up, and a short cut. The checker now judges every pick, wait and `contended` ([1030](1030-checking-the-one-book-from-outside.md)), and has seen none of the first seven. It has no scene that aims at them, and sends one action to a request.
+The other bugs of priority have no script, and only tests in the ledger: a gtc that acts in parts, a lost place, a match of 64, an offer that gives way, an order behind a post-only one, refused edits, a line that is held up, and a short cut. [The checker](1030-checking-the-one-book-from-outside.md) now judges every pick, wait and `contended`, but has no scene that aims at them. `record5-check --strict` was not run.

@@ -555,7 +555,7 @@ fn a_long_commit_passes_over_the_offer_of_an_account_whose_switch_is_unknown() {
     let statements = vec![statement(0, 900, 100), statement(2, 1_000, 0)];
     story.groups[0][0] = [pay(0, 2, 5), switch, pay(2, 0, 7), offers.concat(), statements].concat();
     let padding = std::iter::repeat_n(Record::Gone(Vec::new()), 1_024);
-    story.groups[0][1].splice(..0, padding.chain([Record::Rules(Rules::NEWEST)]));
+    story.groups[0][1].splice(..0, padding.chain([Record::Rules(Rules(6))]));
     story.groups[0].truncate(2);
     story.groups[1].truncate(1);
     rejects(&story, Priority, at(0, 2, 1_025));

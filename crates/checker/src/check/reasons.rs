@@ -86,6 +86,10 @@ pub fn escrow_is_exact(view: &View, tally: &mut Tally) {
             .filter(|(it, _)| view.genesis.payer(it.market, it.side) == id.group);
         let due: i128 =
             own.map(|(it, _)| view.genesis.cost(it) * (1_000_000 + ppm) / 1_000_000).sum();
-        require!(tally, due == amount.into(), "{id:?} escrowed {amount}, and not {due}");
+        // Only its escrow shows how an ioc was sized by picks that then failed (D12).
+        let is_edit = matches!(act.action, Action::Place(order) if order.replaces.is_some());
+        let is_less =
+            is_edit && act.resting().is_none() && act.is_contended() && due > amount.into();
+        require!(tally, due == amount.into() || is_less, "{id:?} escrowed {amount}, and not {due}");
     }
 }
