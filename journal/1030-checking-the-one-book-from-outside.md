@@ -70,6 +70,12 @@ Those were mended, or reported with the mending under way. Two more are open, fr
 - A bid was answered as saved during a cut. At the healing it waited in the book, and an edit that had been sent 2 s after that answer ran first and traded. It was not traced further.
 - An owner's take passed its own ask and was answered with nothing, just before a cut. The ask did not close as a self-trade, and was replaced 4 s later.
 
+The suite's own seeds 1 and 3 passed by themselves at that commit, but for rules that were then ported. Both failed in a later run beside a second network, on a machine with 150 runnable threads:
+
+- **Racers were told `offer_gone`, and then the winner's fill aborted** in an outage, so the offer stayed open. The book refuses losers at once (D4), where format 6 queued them. That breaks "offers stay fillable" and "one rival wins", and needs only a race at the start of an outage. A loser should get `contended` while the lots are only picked.
+- In the same run, books stayed crossed for 10 to 12 s, and two takers of a healing went out of turn. Neither was traced.
+- A sweep waited 217 ms in a book, and the checker found no cause. That may be the checker's gap.
+
 ## Wrong guesses
 
 - That a bid closes when its keeper says that it has expired, as D10 reads. The sender waits for its own `End`, and so for the market's delay. Nothing trades meanwhile. The check was changed before it landed, and follows the `End`.

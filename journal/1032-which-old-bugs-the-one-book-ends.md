@@ -34,7 +34,7 @@ At `f1b2b451`, before the book's mending, in the dev profile, once each.
 | `known5-k3-lapsed-switch-*` | A switch passes an earlier order | Gone |
 | `known-new-order-passes-*` (two), `record-kb11-*`, `known-failing-replacements-*`, `known-aborted-replacement-*`, `known-post-only-blames-*`, `record-kb3-*`, `record5-expired-*` (two), `panel-kb19-*`, `outside-edit-calls-*`, `ledger5-edit-spends-*`, `ledger5-second-edit-*` | Fixed earlier | Still pass |
 | `known5-k4-*`, `known5-k34-*`, `record-kb16-*` | An order that waits for proceeds is passed; refusals just after a healing; a cut-off group keeps its locks | Remain, as the design says |
-| `ledger-self-trade-skips-*`, `known-self-trade-with-another-*` | A self-trade skips the delay | Failed: 44 ms, with a delay of 1,000 |
+| `ledger-self-trade-skips-*`, `known-self-trade-with-another-*` | A self-trade skips the delay | Failed: 44 ms, with a delay of 1,000. Both pass at `158a760b`. |
 | `ledger5-reduction-lets-order-trade-on` | A reduction does not stop a large order | Fails. The book runs each order whole, as the changelog says. |
 | `panel-crossed-book-clears-*` | A cross clears slowly | Fails on its own assumption, by our reading. It waits for the ask at 60,050 to trade, but the bid reached the book last and took better ones. |
 | `known-late-stream-gives-a-last-look` | A cancel passes an order in a cut | Cannot tell. Its set-up places a bid during the cut, which now takes 2 s, so its ioc is refused. |

@@ -5,7 +5,7 @@ use super::view::{Act, View};
 use super::{Tally, require};
 use crate::evidence::Certified;
 use crate::log::{Change, Event};
-use crate::wire::{Action, Cause, Id, Reason, Record};
+use crate::wire::{Action, Cause, Id, Reason, Record, Tif};
 
 pub fn are_true(view: &View, tally: &mut Tally) {
     let is_delisting = |it: &Event| matches!(it, Event::Decided(it) if it.change == Change::Delist);
@@ -18,7 +18,10 @@ pub fn are_true(view: &View, tally: &mut Tally) {
         }
         if let Some(end @ &Certified { record: Record::Closed { cause, .. }, .. }) = act.close() {
             let is_true = match cause {
-                Cause::WouldTake => has_rival(view, act, end),
+                Cause::WouldTake => {
+                    act.resting().is_some_and(|it| it.tif == Tif::PostOnly)
+                        && has_rival(view, act, end)
+                }
                 Cause::SelfTrade => {
                     rivals(view, act, end).any(|it| it.request.owner == act.request.owner)
                 }
