@@ -35,7 +35,7 @@ The aim was 20,983 lines, 2,000 below format 6's ledger. It was missed.
 | A sweep keeps its own list of own offers | A table of side effects, which only sweeps still used |
 | All that is small is in a checkpoint's head | Six sections |
 
-**The wrong guess** was that the two matchings had left much in double. All of those merges come to about 450 lines, and the mending added about twice that. The one book is no smaller than what it replaced.
+**The wrong guess** was that the two matchings had left much in double. All of those merges come to about 390 lines, and the mending and other work added about 880. The one book is no smaller than what it replaced.
 
 **Considered, and not done.**
 
