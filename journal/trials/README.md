@@ -196,3 +196,7 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `cancel-newest.patch` applies to `e94bc924`. On the one book, an order that meets its owner's offer then ends itself, and never that offer. It breaks O6. Only the book's tests were run, and one of the ledger's lacks an import ([976](../976-a-bid-that-meets-its-own-ask.md)).
 
 `lossy-links/` compares transports under packet loss ([1080](../1080-links-that-lose-packets.md)). Build `wire.c` and `shim.c` (`-shared -fPIC -o shim.so`) there. `rig` and `ladder` run real peers over that wire, and `held.py` shows what TCP held back. `rounds/` is a model with each transport that lost, QUIC among them; `matrix` and `fair` run it.
+
+`hub-account.patch` has peer 1 count its records, inputs and frames by kind, into the folder that `PROBE` names ([1110](../1110-what-the-hub-pays-for.md)).
+
+`second-copy-waits.patch` applies to `454516c8`. A stream's second copy is then ordered only if its first fails ([1112](../1112-the-second-copy-waits.md)).
