@@ -74,7 +74,8 @@ The suite's own seeds 1 and 3 passed by themselves at that commit, but for rules
 
 - **Racers were told `offer_gone`, and then the winner's fill aborted** in an outage, so the offer stayed open. The book refuses losers at once (D4), where format 6 queued them. That breaks "offers stay fillable" and "one rival wins", and needs only a race at the start of an outage. A loser should get `contended` while the lots are only picked.
 - In the same run, books stayed crossed for 10 to 12 s, and two takers of a healing went out of turn. Neither was traced.
-- A sweep waited 217 ms in a book, and the checker found no cause. That may be the checker's gap.
+
+Seed 3's failure was the checker's. It counted a sweep's wait from its rival's pick, as an order's is, and not from its arrival (C5).
 
 ## Wrong guesses
 

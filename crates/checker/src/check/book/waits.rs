@@ -44,6 +44,9 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
                 held_up.insert((book.market, waiter.ticket), book.now.at.height);
             }
             if let Some(since) = last_tie(book, waiter) {
+                // A sweep's time counts from its own arrival (C5).
+                let since =
+                    if let Entry::Sweep(_) = waiter.entry { waiter.entered.time } else { since };
                 let lapse = view.timeline.height_after(book.keeper, since + longest_tie(view));
                 let until = held_up.entry((book.market, waiter.ticket)).or_default();
                 *until = book.now.at.height.min(lapse).max(*until);
