@@ -20,7 +20,11 @@ test("clients trade and verify through handovers, a successor, a new asset and p
     assert.equal(order.status, "filled");
     return order;
   };
+  // A certificate stands if all three of its signers stay. So the member who will be replaced must sign.
+  const stays = net.peers.get("BTC-3").process;
+  stays.kill("SIGSTOP");
   const first = await trade(early, market, "0.01", "60000");
+  stays.kill("SIGCONT");
   const book = early.watchOrderBook({ market });
   await book.ready;
 
