@@ -6,6 +6,8 @@ Most had never run on it. These are all the tests outside the ledger's own that 
 |---|---|---|
 | `trading::an_edit_keeps_what_it_does_not_name_*`, and Python's of that name | A post-only edit that would take was refused. It now ends its old offer (D12). | Demands `would_take`, nothing filled and no open order |
 | `trading::verify_finds_offline_that_a_proof_leaves_out_a_last_claim` | It needed a claim that trades nothing, and used the owner's own take. That has no `Claimed` now. | A sweep whose other leg fails. The assertions are the same. |
+| `verify`'s `omissions::a_proof_cannot_leave_out_a_claim_*` | It needed refused takes, which have no `Claimed` now. | Sweeps whose other leg fails. An offer that has filled can have no later claim, so that form of format 6's proofs has lost its test. |
+| `verify`'s `disputes::a_claim_that_is_served_*` | It forged places 5 and 6, after four claims. There are now three. | It counts the places. |
 | `http_streams::a_group_that_is_out_of_reach_*` | A bid's answer is `Completed` (D9). | Demands that, with all of it resting |
 | `http_streams::thousands_of_subscribers_*` | So its account changes twice. | Demands both updates, and then still a heartbeat |
 | `growing::everywhere::a_key_ends_no_offer_in_an_asset_*` | A key with both grants ended the owner's bid. It now ends only what it signed (D8). | `a_key_ends_only_offers_that_it_signed`, which has both cases |

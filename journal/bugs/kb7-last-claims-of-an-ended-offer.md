@@ -28,6 +28,6 @@ Four more fetches for the claims on an ended offer. `verify` waits up to 3 s lon
 
 Whoever made a file could still hide those claims from a verifier that was offline. Two histories that differed only in one such claim gave the same proof, so no verifier could tell them apart.
 Since format 5 an offer's end counts its claims ([entry 239](../239-counts-that-nobody-can-thin.md)), and the members are asked only about an offer that ended before. The test is
-`a_proof_cannot_leave_out_a_claim_that_was_refused_after_the_last_trade` in `crates/verify/tests/belonging/omissions.rs`.
+`a_proof_cannot_leave_out_a_claim_that_traded_nothing` in `crates/verify/tests/belonging/omissions.rs`.
 
 A signed limit names its account, so a public proof cannot have one.

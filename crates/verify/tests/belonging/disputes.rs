@@ -149,8 +149,9 @@ fn a_claim_that_is_served_while_an_earlier_one_waits_is_shown() {
     let (finding, mut records) = proof(question);
     let Detail::Claims(claims) = finding.detail else { panic!() };
     let mut previous = claims.last().map(|last| last.at);
+    let last = claims.iter().filter_map(|claim| claim.value.place).max().unwrap();
     for (place, result, holds) in
-        [(5, ClaimResult::Queued, true), (6, ClaimResult::Reserved(1), false)]
+        [(last + 1, ClaimResult::Queued, true), (last + 2, ClaimResult::Reserved(1), false)]
     {
         let at = RecordRef { height: finding.end.at.height + u64::from(place), ..finding.end.at };
         let fill = FillId { home: GroupId(1), sequence: 900 + u64::from(place) };

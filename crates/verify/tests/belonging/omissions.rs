@@ -5,7 +5,7 @@ use harbourline_client::{Options, Outcome};
 use harbourline_fuzz::{Net, limit, order};
 use harbourline_peer::Tuning;
 use harbourline_types::{Side::*, TimeInForce::*, *};
-use harbourline_verify::proof::{Detail, Finding, Kind, ProofError, Question, Served};
+use harbourline_verify::proof::{Detail, Finding, Kind, ProofError, Question};
 use harbourline_verify::statement::{self, AssetStatement, Statement, StatementError};
 use harbourline_verify::{AccountCommit, Answer, Certified, Evidence, Proven};
 use std::sync::Arc;
@@ -23,17 +23,23 @@ fn thinned(commit: &Extract, keep: impl Fn(RecordRef, &Record) -> bool) -> Optio
 }
 
 /// Every commit, after an offer of `lots` has had a claim that trades one and two that get nothing.
+/// Those are sweeps whose other leg fails, and they come last unless the trade fills the offer.
 fn claimed_in_vain(lots: Lots) -> (ActionId, Vec<Extract>) {
     let mut net = Net::new(3, &[PeerId(0)], &Tuning::default());
     let options = Options { always_order: true, ..Options::default() };
     let offer = net.submit(0, order(limit(0, Sell, 600, lots), Gtc), options);
     assert!(matches!(net.outcome(offer), Some((_, Outcome::Answered(_)))));
-    let take = |price| Action::Take { limit: limit(0, Buy, price, 1), offer, fee: None };
-    let loser = if lots == 1 { 600 } else { 599 };
-    for (trader, price) in [(1, 600), (2, loser), (3, loser)] {
-        net.submit(trader, take(price), options);
+    let wanted = limit(0, Buy, 600, 1);
+    let take = Action::Take { limit: wanted, offer, fee: None };
+    let legs = [(wanted, vec![offer]), (limit(2, Sell, 90, 1), vec![])];
+    let legs = Vec::from(legs.map(|(limit, offers)| SweepLeg { limit, offers }));
+    let sweep = Action::Sweep { legs, fee: None };
+    let mut claims = [(1, take), (2, sweep.clone()), (3, sweep)];
+    claims.rotate_left(usize::from(lots == 1));
+    for (trader, claim) in claims {
+        net.submit(trader, claim, options);
+        net.run(1_000);
     }
-    net.run(1_000);
     net.submit(0, Action::Cancel { order: offer }, options);
     net.run(500);
     let stored = net.disks.iter().step_by(SEATS).flat_map(|disk| disk.history.values());
@@ -42,7 +48,7 @@ fn claimed_in_vain(lots: Lots) -> (ActionId, Vec<Extract>) {
 }
 
 #[test]
-fn a_proof_cannot_leave_out_a_claim_that_was_refused_after_the_last_trade() {
+fn a_proof_cannot_leave_out_a_claim_that_traded_nothing() {
     type Prover = fn(Question, &Evidence) -> Result<(Finding, Vec<RecordRef>), ProofError>;
     let provers: [Prover; 2] = [|it, all| Finding::of(&CORPUS.genesis, it, all), Finding::public];
     for (lots, prove) in [1, 5].into_iter().flat_map(|lots| provers.map(|it| (lots, it))) {
@@ -50,7 +56,8 @@ fn a_proof_cannot_leave_out_a_claim_that_was_refused_after_the_last_trade() {
         let question = Question { kind: Kind::Claims, order, claimant: None };
         let (whole, places) = prove(question, &evidence(&history)).unwrap();
         let Detail::Claims(claims) = &whole.detail else { unreachable!() };
-        assert!(matches!(claims.last().unwrap().value.result, Served::Refused(_)));
+        let traded = Vec::from_iter(claims.iter().map(|claim| claim.value.traded));
+        assert_eq!(traded, if lots == 1 { [0, 0, 1] } else { [1, 0, 0] });
         assert!(!whole.may_lack_claims());
         for first_hidden in claims.iter().map(|claim| claim.at) {
             for hides_tape in [false, true] {
