@@ -29,3 +29,5 @@ One pair of runs each, on three overloaded cores, so the waits mean nothing. Byt
 In the last pair the hub ordered 2.4 of its partners' `Ready`s for each of its own before, and 1.3 after. So it gains nothing while all is well, and takes away one loop that feeds an overload.
 
 On 40 machines at the peak a taker waited 1,352 / 15,401 and 1,493 / 15,417 ms with it, both with refusals, against 1,044 / 2,404 without. One of the hub's hosts had turned slow by then, and the program without it had just tipped twice too. So that shows no gain, and does not rule out a loss: with a slow first route, the second copy is the quicker one.
+
+With the patch, the simulator's drills pass. Two of its seeds that are expected to fail, for a twin and for a forging group, did not fail, and we did not run them without it. It has had no outside test, and no run with a paused member on real peers.
