@@ -14,7 +14,7 @@
     harbourline replay gen:assets=60,traders=1200000,resting=200000,rate=40000,seconds=15,seed=N \
         --as-founded --client-ids --own-sealers --sites 3 --hosts ... --host-index I
 
-Waits are a taker's p50 / p99 in ms. A taker that is refused counts with the time to its refusal, which is about 15 s for one that was signed and then turned away. Each *set* is a different 40 machines, so compare only within one. Every audit passed.
+Waits are a taker's p50 / p99 in ms. A taker that is refused counts with the time to its refusal, which is about 15 s for one that was signed and then turned away. Each *set* is a different 40 machines, so compare only within one. Every audit passed, unless it says otherwise.
 
 ## Set A: the baseline, and the one book alone
 
@@ -93,3 +93,44 @@ The last column leaves out the warm-up, and the others do not.
 The first two seconds are the worst: at 20,000 a second their p99 was 1,298 and 1,107, and each later second's 617 to 760.
 
 So the busiest members need less to do, and their votes must go before their bulk work. A higher priority alone gave a tenth off the median, and nothing off the tail.
+
+## Sets C to E: each change
+
+A run that *tips* has thousands of takers refused, so its p99 is about 15 s.
+
+**Set C** was slow: its hosts took 0.3 of a core on average. Its first runs compared nothing, so the later ones gave the busiest groups the machines that had lost least.
+
+| Program | 40,000 a second, as the machines came | The same, sorted | 25,000, sorted |
+|---|---|---|---|
+| `29b6421a` | 1,604, tipped | 1,618, tipped | |
+| `810c5cd6`: inputs are checked when a block calls for them | 1,499 / 3,240 | 1,266 / 2,331 | 803 / 1,460 |
+| That, with huge pages | | 1,202 / 2,118 | |
+| That, with datagrams on every long link | 1,636, tipped | 1,597, tipped | 772 / 1,307 |
+| Voting first, without `810c5cd6` | 1,677, tipped | | |
+| Voting first, certificates that wait for words, and `810c5cd6` | | 887 / 1,565 | 612 / 1,104 |
+
+Datagrams took 9% more processor time in all, so a link now [stays on TCP until it loses a packet](../docs/protocol/links.md). Huge pages took 4% off the busiest members, in one run.
+
+**Set D** had packets of 1,500 bytes, and 15,000 actions a second. It ran the first datagrams, which did not wait for a loss.
+
+| Loss | TCP | Datagrams with parity |
+|---|---|---|
+| None | 805 / 1,386 | 787 / 1,395 |
+| 0.1% | 1,905 / 29,426, and 6% of the fills | 923 / 1,741 |
+| 1% | | 866 / 1,769 |
+
+**Set E** began with little taken by its hosts. All runs are at 40,000 a second.
+
+| Program | Seed 7109 | 7110 | 7111 |
+|---|---|---|---|
+| The baseline | 2,462 / 19,988 (28%) | 2,474 / 15,499 (33%) | |
+| The baseline, with shared sealers and no edits | 1,044 / 3,527 (0.4%) | | |
+| Voting first | 869 / 1,925 | 927 / 1,907 | 746 / 1,333 |
+| That, with a block's inputs sent ahead of it | 753 / 1,292 | 1,501 / 5,333 (3%) | 823 / 1,399 |
+| `957b7f96`: voting first, and the ledger's reading ahead | 767 / 1,350 | 876 / 1,780 | |
+| That, with inputs sent ahead | 666 / 1,196 | 1,092 / 2,249 | |
+
+Then one machine of the busiest group turned slow. Its host took up to 0.9 of a core, and even when it took little, its commits ran twice as long as its mates'. **Eight of the next nine runs tipped**: three of four of `957b7f96`, one of them with a pause, both with [the second copy's wait](trials/second-copy-waits.patch), and all three of a trial with and without rules that give a slow member's slot to the spare.
+The other two members' machines were not full meanwhile. So one slow machine of three still sets the network's capacity, and an overload feeds itself.
+
+Those three last runs also failed their audits, over [honest books](bugs/audit-fails-honest-books.md) that had been down. Every other audit passed.
