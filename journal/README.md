@@ -392,6 +392,9 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 976 [A bid that meets its owner's ask](976-a-bid-that-meets-its-own-ask.md)
 - 977 [Mending the one book](977-mending-the-one-book.md)
 - 980 [What the one book still lacks](980-what-the-one-book-still-lacks.md)
+- 1010 [A self-trade is a cancel](1010-a-self-trade-is-a-cancel.md)
+- 1011 [An edit counts what has traded](1011-an-edit-counts-what-has-traded.md)
+- 1012 [Hidden lots, crosses, and a commit's shares](1012-hidden-lots-and-crosses.md)
 - 990 [A reading of format 7's checks](990-a-reading-of-format-7s-checks.md)
 - 1000 [Making the one book the only matching](1000-one-matching.md)
 - 1001 [What became of the old matching's tests](1001-the-tests-of-the-old-matching.md)

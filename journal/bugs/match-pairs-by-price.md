@@ -15,3 +15,5 @@
 **Tried.** [762](../762-waits-that-were-tried.md) has wider matches.
 
 **In format 7** ([1000](../1000-one-matching.md)) the limit of 64 is gone, and with no fault no orders miss each other. But a bid that was answered in a cut reaches its book only after the healing, and takes the best ask that it then finds. Format 6 gave it the first that had crossed it. That is open. Tests in `market`: `turns::a_match_gives_an_offer_to_the_first_order_that_crossed_it`, `turns::known_issue_a_bid_from_a_cut_takes_the_best_ask_and_not_the_first_that_crossed_it`.
+
+**Since [1012](../1012-hidden-lots-and-crosses.md)** that is so only if the keeper has not noticed the cut. Otherwise orders cross by their dates.

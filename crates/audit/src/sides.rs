@@ -33,6 +33,8 @@ pub(crate) struct Kept {
     /// By their entries' numbers, the bids that a book has ended by itself.
     pub ruled_out: Packed<u64>,
     pub shortfalls: Vec<Shortfall>,
+    /// The asks that have ended for bids that never rest, each with that bid's entry.
+    pub displaced: Packed<(u64, ActionId)>,
 }
 
 /// A fill of the keeper's that has not settled all its picks.
@@ -56,6 +58,8 @@ pub(crate) struct Sent {
     /// By its entry's number, from when and until when a bid may have lacked lots that the book offered.
     pub withdrawn: Packed<(u64, Millis, Option<Millis>)>,
     pub answers: Packed<Answer>,
+    /// By a bid's entry, the asks that its answer lists. `None` stands for those that it had no room for.
+    pub listed: Packed<(u64, Option<ActionId>)>,
 }
 
 /// The sender has granted a fill of the keeper's, or has said that its bids were gone.
@@ -81,7 +85,10 @@ fn unpacked<T: Clone + Serialize + DeserializeOwned>(list: &Packed<T>) -> impl I
 impl Sides<'_> {
     pub fn check(&self) -> Vec<Violation> {
         let entries = self.entries().err().map(|fault| fault.in_commit(self.keeper.0, 0));
-        [entries, self.closes(), self.grants()].into_iter().flatten().collect()
+        [entries, self.closes(), self.displacements(), self.grants()]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// The keeper ran the entries that were sent, all of them, and none behind a later answer.
@@ -118,6 +125,19 @@ impl Sides<'_> {
         let (at, id, _) = closed.find(|(.., number)| !ruled_out.contains(number))?;
         let fault = fault!(StaysFillable, "{id} is closed, though its book has not ended it");
         Some(fault.at(record_at(sender, *at)))
+    }
+
+    /// An ask has ended for a bid that never rests only if that bid's answer lists it (D8, O10).
+    fn displacements(&self) -> Option<Violation> {
+        let listed = Set::from_iter(unpacked(&self.sender.1.listed));
+        let is_listed =
+            |&(bid, ask): &_| listed.contains(&(bid, Some(ask))) || listed.contains(&(bid, None));
+        let (_, ask) =
+            unpacked(&self.keeper.1.displaced).find(|it| !self.live && !is_listed(it))?;
+        Some(
+            fault!(TrueRecords, "{ask} is ended by a bid whose answer leaves it out")
+                .in_commit(self.sender.0, 0),
+        )
     }
 
     /// Each grant is its picks, less orders that had ended (D7).

@@ -381,7 +381,11 @@ impl Book {
         if self.state.down.is_some() {
             return None;
         } else if let [offer] = named {
-            return self.orders.find(side, offer).filter(|_| plan.takes.is_empty());
+            let is_live = |slot: &Slot| !self.is_dead(&self.orders[*slot]);
+            return self
+                .orders
+                .find(side, offer)
+                .filter(|slot| plan.takes.is_empty() && is_live(slot));
         }
         let held = self.best_held(side)?;
         let worst = match order.rests() && plan.left > 0 {

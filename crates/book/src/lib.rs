@@ -5,8 +5,8 @@
 //! Each call does a bounded amount of work, in this order of urgency:
 //!
 //! 1. the rest of an order that has met too many offers for one step, or of the crosses of an outage;
-//! 2. the entries whose wait is over, oldest first, and sweeps after all others;
-//! 3. the best bid and ask, while they cross (D16);
+//! 2. the best bid and ask, while they cross (D16), unless an earlier order's wait is over;
+//! 3. the entries whose wait is over, oldest first, and sweeps after all others;
 //! 4. the entries that have arrived.
 //!
 //! What is left over makes the book [busy](Book::is_busy).
@@ -235,12 +235,10 @@ impl Book {
         } else if let Some(running) = self.state.running.take() {
             self.emit(Event::Released(running.ticket));
             self.run(running);
-        } else if self.first_parked().is_some() {
+        } else if self.first_parked().is_some() || self.has_cross_first() {
             self.uncross();
         } else if let Some(number) = self.state.waiting.pop_due() {
             self.review(number);
-        } else if self.crossing().is_some() {
-            self.uncross();
         } else if let Some(arrival) = self.state.arrivals.pop_front() {
             self.admit(arrival);
         } else {

@@ -18,6 +18,16 @@ impl Book {
         (is_crossed && self.state.down.is_none()).then_some(pair)
     }
 
+    /// Whether the book crosses, and no order that came before the cross is due to run.
+    pub(crate) fn has_cross_first(&self) -> bool {
+        self.crossing().is_some_and(|(later, _)| {
+            self.state
+                .waiting
+                .first_due_order()
+                .is_none_or(|number| self.orders[later].rank < number)
+        })
+    }
+
     /// The next to come back, unless the book is down.
     pub(crate) fn first_parked(&self) -> Option<Slot> {
         self.orders.first_parked().filter(|_| self.state.down.is_none())

@@ -180,6 +180,13 @@ impl Waiting {
         !self.due.is_empty()
     }
 
+    /// Ends ahead of it run first, so it looks past a few of those.
+    pub fn first_due_order(&self) -> Option<u64> {
+        let takes = |it: &Waiter| it.is_order() || it.arrival.entry.placing().is_some();
+        let mut due = self.due.iter().map(|(_, number)| *number).take(MOST_ORDERS);
+        due.find(|number| self.get(*number).is_some_and(takes))
+    }
+
     pub fn pop_due(&mut self) -> Option<u64> {
         self.due.pop_first().map(|(_, number)| number)
     }

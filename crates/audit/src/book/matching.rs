@@ -25,6 +25,8 @@ pub struct Matching {
     pub rulings: Vec<(Offer, Ruling)>,
     /// The offers that have been set aside, until their holds are cut.
     pub passed: Vec<ActionId>,
+    /// The same, and since when, until the keeper has entered what may put them back.
+    pub unrestored: Map<ActionId, Millis>,
     /// The offers that each owner's large foks have met at this time (D24).
     foks: Map<Account, usize>,
 }
@@ -264,6 +266,9 @@ impl Matching {
         self.offers.change(&own.id(), |own| {
             (own.is_aside, own.was_passed, own.stays) = (true, true, stays)
         });
+        let bid = (taker.side() == Side::Buy && !taker.may_rest()).then_some(taker.number);
+        self.offers.change(&own.id(), |own| own.passed_by = bid);
+        self.unrestored.insert(own.id(), self.now);
         self.passed.push(own.id());
         self.rulings.extend([(*own, Ruling::Aside), (*taker, Ruling::Passed(own.id()))]);
     }

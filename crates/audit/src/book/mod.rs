@@ -77,6 +77,10 @@ pub struct Book {
     /// The last entry to take effect. It does so again for each further fill.
     last: Option<Ticket>,
     pub open: Map<FillId, Bound>,
+    /// The asks that have ended for bids that never rest, with those bids' entries, until they are taken away.
+    pub displaced: Vec<(u64, ActionId)>,
+    /// A time from before which each offer that was set aside must have had its `Restore`.
+    restored_before: Millis,
     /// Picks that could make no fill, until they come back.
     unbound: VecDeque<Picks>,
 }
@@ -144,7 +148,13 @@ impl Book {
     /// and so that an offer which a sweep has picked has expired.
     fn is_busy(&self) -> bool {
         let is_overdue = |oldest: &Waiter| {
-            self.sweeps.is_empty() && oldest.wait.delayed_until == 0 && !self.may_wait(oldest, 0)
+            // An order goes on waiting for a holder, though other offers have come since.
+            let may_await_holder =
+                !oldest.entry.is_end() && self.waits.has_other_than(oldest.arrival);
+            self.sweeps.is_empty()
+                && oldest.wait.delayed_until == 0
+                && !may_await_holder
+                && !self.may_wait(oldest, 0)
         };
         self.matching.running().is_some()
             || self.waits.oldest().is_some_and(is_overdue)
@@ -172,8 +182,28 @@ impl Book {
 
     pub fn enter(&mut self, ticket: Ticket, entry: Entry, wait: Wait) -> Check {
         require!(self.entering.is_none(), Priority, "{entry:?} passes what is due before it");
+        match &entry {
+            Entry::Restore { offer, .. } => _ = self.matching.unrestored.remove(offer),
+            // The keeper's own entries go through one queue.
+            Entry::Place { order, .. } if ticket.side == Side::Sell => {
+                self.check_restored(order.date)?
+            }
+            _ => {}
+        }
         self.arrivals += 1;
         self.entering = Some(Waiter { ticket, entry, arrival: self.arrivals, wait });
+        Ok(())
+    }
+
+    /// An offer that is aside must not be left so, out of everyone's reach (D8).
+    pub fn check_restored(&mut self, before: Millis) -> Check {
+        if before > self.restored_before {
+            self.restored_before = before;
+            let left = self.matching.unrestored.iter().filter(|(_, since)| **since < before);
+            if let Some(offer) = left.map(|(offer, _)| offer).min() {
+                return Err(fault!(StaysFillable, "{offer} is set aside, and left there"));
+            }
+        }
         Ok(())
     }
 
@@ -265,7 +295,10 @@ impl Book {
                 let is_early = book.is_aside(offer) && !waiter.entry.is_end();
                 require!(!is_early, Priority, "{offer} is displaced before its fence");
                 if book.offers.get(offer).is_some_and(|offer| offer.was_passed) {
-                    book.end(offer, Ending::Closed(CloseCause::SelfTrade));
+                    let bid = book
+                        .end(offer, Ending::Closed(CloseCause::SelfTrade))
+                        .and_then(|it| it.passed_by);
+                    self.displaced.extend(bid.map(|bid| (bid, *offer)));
                 }
             }
             (Entry::Sweep(sweep), _) => {

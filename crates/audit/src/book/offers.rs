@@ -34,6 +34,8 @@ pub struct Offer {
     pub was_passed: bool,
     /// Whether any other owner may take it meanwhile.
     pub stays: bool,
+    /// The entry of the bid that has passed it, if that never rests.
+    pub passed_by: Option<u64>,
     /// Whether it came to rest while the book was down, and whether it waits for its turn to take, now and
     /// ever (D16).
     pub is_late: bool,
@@ -63,6 +65,7 @@ impl Offer {
             is_aside,
             was_passed,
             stays,
+            passed_by: None,
             is_late,
             was_parked,
             is_parked,

@@ -312,6 +312,18 @@ impl Replay {
         self.sent_to(keeper).withdrawn.push((number, from, until));
     }
 
+    /// Notes the asks that the answer of the bid `id` lists as ending.
+    pub(super) fn note_listed(&mut self, id: &ActionId, asks: &[ActionId]) {
+        let Some(bid) = self.orders.get(id).filter(|bid| bid.entry > 0 && !asks.is_empty()) else {
+            return;
+        };
+        let (keeper, number) = (self.genesis.pair(bid.parts[0].limit.market).base, bid.entry);
+        let more = (asks.len() >= harbourline_types::limits::MAX_OWN_OFFERS).then_some(None);
+        for ask in asks.iter().copied().map(Some).chain(more) {
+            self.sent_to(keeper).listed.push((number, ask));
+        }
+    }
+
     /// Notes that only a ruling could justify the close of `id`.
     pub(super) fn note_closed_on_word(&mut self, id: ActionId) {
         let Some(order) = self.orders.get(&id) else { return };

@@ -9,7 +9,9 @@ use crate::{Map, Set};
 use harbourline_types::book::{
     Ending, Entry, Move, Pick, Picks, Ran, Replies, Reply, Ruling, Sweeping, Ticket,
 };
-use harbourline_types::{ActionId, FillId, GroupId, Lots, MarketId, RecordRef, Side, Trade};
+use harbourline_types::{
+    ActionId, FillId, GroupId, Lots, MarketId, Millis, RecordRef, Side, Trade,
+};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -28,6 +30,8 @@ pub(super) struct Keeping {
 struct Sender {
     /// The last question before this commit.
     asked: u64,
+    /// That one's time.
+    asked_at: Millis,
     untold: Untold,
 }
 
@@ -220,6 +224,8 @@ impl Replay {
                 let is_asked = question <= self.keeping.senders.entry(sender).or_default().asked;
                 require!(is_asked, Priority, "question {question} is answered before it is asked");
                 book.heard = book.heard.max(question);
+                let Sender { asked, asked_at, .. } = self.keeping.senders[&sender];
+                book.check_restored(if question == asked { asked_at } else { 0 })?;
                 let kept = self.evidence.kept.entry(sender).or_default();
                 kept.heard = kept.heard.max(question);
             }
@@ -312,6 +318,9 @@ impl Replay {
     }
 
     fn take_rulings(&mut self, sender: GroupId, book: &mut Book) {
+        for displaced in book.displaced.drain(..) {
+            self.evidence.kept.entry(sender).or_default().displaced.push(displaced);
+        }
         let untold = &mut self.keeping.senders.entry(sender).or_default().untold;
         for (bid, ruling) in book.take_rulings() {
             untold.push(bid.id, ruling);
@@ -374,7 +383,7 @@ impl Replay {
         }
         if let Some(question) = question {
             require!(question > sender.asked, Priority, "question {question} is asked again");
-            sender.asked = question;
+            (sender.asked, sender.asked_at) = (question, time);
         }
         Ok(())
     }

@@ -98,6 +98,7 @@ impl Replay {
 
     pub(super) fn effects(&mut self, effects: &Effects) -> Check {
         let id = effects.id;
+        self.note_listed(&id, &effects.own_offers);
         // An edit that gives up on a fill in doubt counts what had traded when it did.
         let old = effects.replaced.filter(|old| old.reserved > 0 && self.has_one_book());
         let in_doubt = old.filter(|old| {

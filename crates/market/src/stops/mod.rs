@@ -196,7 +196,7 @@ impl Purges {
         self.count -= 1;
         self.ending.spend(owner, trades);
         let purge = self.with_trades(owner, purge);
-        self.trades.release(owner, &purge);
+        self.trades.release(owner, &purge, self.by_owner.get(&owner).map_or(&[], Vec::as_slice));
         Some(purge)
     }
 
@@ -277,10 +277,9 @@ impl Purges {
             let legs = sweep.into_iter().flat_map(|it| &it.open.legs).map(|leg| leg.limit.market);
             let markets = legs.chain(offer.map(|it| it.market)).collect();
             let finished = Finished { fill: terms.fill, order, lots };
-            let traded = Traded { finished, at, placed, markets, stops: 0 };
-            let stops = self.of(owner).iter().filter(|purge| traded.is_for(purge)).count();
-            if stops > 0 {
-                self.trades.push(owner, Traded { stops, ..traded });
+            let traded = Traded { finished, at, placed, markets };
+            if self.of(owner).iter().any(|purge| traded.is_for(purge)) {
+                self.trades.push(owner, traded);
             }
         }
     }

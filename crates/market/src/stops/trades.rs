@@ -16,13 +16,11 @@ pub struct Traded {
     pub at: Mark,
     pub placed: Placed,
     pub markets: Vec<MarketId>,
-    /// How many stops have yet to list it.
-    pub stops: usize,
 }
 
 impl Traded {
     pub fn is_for(&self, purge: &Purge) -> bool {
-        purge.covers(self.placed, |market| self.markets.contains(&market))
+        purge.began <= self.at && purge.covers(self.placed, |market| self.markets.contains(&market))
     }
 }
 
@@ -51,14 +49,12 @@ impl Trades {
         }
     }
 
-    /// Drops what only `purge` had yet to list.
-    pub fn release(&mut self, owner: AccountNo, purge: &Purge) {
+    /// Drops what `purge` has listed, and none of the owner's `others` will.
+    pub fn release(&mut self, owner: AccountNo, purge: &Purge, others: &[Purge]) {
         let later = self.since(owner, purge).len();
         let Entry::Occupied(mut own) = self.0.entry(owner) else { return };
-        let is_over = |it: &mut Traded| {
-            it.stops -= usize::from(it.is_for(purge));
-            it.stops == 0
-        };
+        let is_over =
+            |it: &mut Traded| it.is_for(purge) && !others.iter().any(|other| it.is_for(other));
         let first = own.get().len() - later;
         own.get_mut().extract_if(first.., is_over).for_each(drop);
         if own.get().is_empty() {

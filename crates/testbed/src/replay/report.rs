@@ -44,6 +44,8 @@ pub struct Report {
     /// Fills in the history whose certificate never reached the taker's client, so no row has them.
     unseen_fills: u64,
     audit: String,
+    /// What the audit could not check, for want of a group's whole history.
+    unaudited: Vec<String>,
     /// What else went wrong, such as a peer that stopped by itself.
     problems: Vec<String>,
     open_fills: u64,
@@ -143,6 +145,7 @@ impl Report {
             unseen_fills: audit.fills.saturating_sub(total.fills),
             instant_fills: plan.instant_fills,
             audit: audit.verdict(),
+            unaudited: audit.unchecked.clone(),
             problems,
             open_fills: audit.open_fills,
             longest_pending_ms: holds.max().unwrap_or(0),
@@ -241,6 +244,7 @@ impl fmt::Display for Report {
                 "views: {deltas} deltas, {missed} missed; p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms old"
             )?;
         }
+        self.unaudited.iter().try_for_each(|what| writeln!(f, "not checked: {what}"))?;
         write!(f, "audit: {}", self.audit)
     }
 }

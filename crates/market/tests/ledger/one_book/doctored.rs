@@ -149,6 +149,64 @@ fn an_audit_of_one_group_says_what_it_could_not_check() {
     }
 }
 
+#[test]
+fn so_does_one_of_a_pruned_history() {
+    for (group, words) in [(QUOTE, "needs A1's history"), (BASE, "needs A0's history")] {
+        let mut s = self_trade();
+        s.groups[group.index()].history.drain(..2);
+        let report = s.audit();
+        assert!(matches!(&report.unchecked[..], [what] if what.contains(words)), "{report:?}");
+        assert!(
+            report.violations.iter().all(|it| it.to_string().contains("has this commit")),
+            "{}",
+            report.verdict()
+        );
+    }
+}
+
+fn self_trade() -> Script {
+    let mut s = script(FENCED);
+    s.rest(0, sell(100, 1));
+    s.rest(1, sell(101, 1));
+    s.place(0, buy(101, 1), Ioc);
+    s.run_for(100);
+    s.rest(1, sell(102, 1));
+    s.finish();
+    s
+}
+
+#[test]
+fn an_ask_is_ended_by_a_bid_whose_answer_leaves_it_out() {
+    let mut s = self_trade();
+    sign_anew(&mut s, QUOTE, |_, record| {
+        if let Record::Effects(effects) = record {
+            effects.own_offers.clear();
+        }
+    });
+    assert_found(s.audit(), "leaves it out");
+}
+
+#[test]
+fn an_offer_is_set_aside_and_left_there() {
+    let mut s = Script::on(with_delay((5, 3), FENCED), Conditions::CALM, 1);
+    let ask = s.rest(0, sell(100, 1));
+    s.place(0, buy(100, 1), Ioc);
+    s.run_for(7);
+    s.apart.insert((BASE, QUOTE));
+    s.run_for(6_000);
+    s.finish();
+    assert_eq!(s.closed(ask), None);
+    let mut ticket = None;
+    edit_moves(&mut s, |moves| {
+        moves.retain(|next| match next {
+            Move::Entered(its, Entry::Restore { .. }) => ticket.replace(*its).is_some(),
+            Move::Released(its) => Some(*its) != ticket,
+            _ => true,
+        })
+    });
+    assert_found(s.audit(), "left there");
+}
+
 /// A bid rests and is cancelled, between two others.
 fn bids() -> Script {
     let mut s = script(FENCED);

@@ -79,9 +79,8 @@ impl Judge<'_> {
 
     /// The offers with free lots that `taker` crosses, best first.
     fn offers_for(&self, state: &Instant, taker: usize) -> Vec<usize> {
-        let Placed { limit, named, tif, .. } = self.order(taker);
-        let sees_passed =
-            |offer| *tif != PostOnly && !state.each[taker].has_rested && !self.is_own(taker, offer);
+        let Placed { limit, named, .. } = self.order(taker);
+        let sees_passed = |offer| !state.each[taker].has_rested && !self.is_own(taker, offer);
         let fits = |offer: &usize| {
             let theirs = self.order(*offer).limit;
             theirs.side != limit.side

@@ -93,3 +93,15 @@ fn a_take_waits_for_an_edit_that_has_come_to_hold_its_offer() {
         needs_exception(seed);
     }
 }
+
+#[test]
+fn lots_that_an_edit_lets_go_are_first_for_an_order_that_has_rested_across_them() {
+    for seed in [3_011_245, 3_016_675, 3_077_890] {
+        needs_exception(seed);
+    }
+}
+
+#[test]
+fn the_audit_lets_an_order_wait_for_a_holder_though_other_offers_have_come() {
+    needs_exception(3_032_667);
+}
