@@ -29,6 +29,8 @@ In 300 random outages the trades are those of a book that was up.
 
 The audit used to guess when a keeper cleared a cross, and failed an honest run as a market came up. Each step is now a move, `Uncrosses`, so it guesses no more.
 
+Testers on real peers then found two more honest runs that it failed, both from these changes. A taker was parked only for its first maker, though the audit asked that of each. And an entry waited for an aside offer that had expired, which the audit had dropped.
+
 ## An ask that finds nothing
 
 A keeper with nothing to send does not notice a cut. It told sellers that nothing was there while the sender had answered bids as saved. It also cannot know a bid of another market.
@@ -44,4 +46,4 @@ Such an ask now opens a fill with no picks, and the sender's refusal gives the r
 | One market's long orders held up another sender's | Each sender may have 256 visits after the budget is spent, up to twice that. |
 | Each stop was kept for a keeper that is away | Only an owner's first in each market. The offers that it spared get ends of their own. |
 | Each stopped trade was counted against each of 256 stops | It stops at the first that wants it. |
-| A pile of sweeps had a snapshot of 22 MB | A book's part no longer copies the signed request. |
+| A pile of sweeps had a snapshot of 22 MB | 18.8 MB, since a book's part no longer copies the signed request. That is still past its bound. |

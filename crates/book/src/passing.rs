@@ -57,7 +57,8 @@ impl Book {
     }
 
     pub(crate) fn is_aside(&self, side: Side, id: &ActionId) -> bool {
-        self.orders.find(side, id).is_some_and(|slot| self.orders[slot].is_aside)
+        let offer = self.orders.find(side, id).map(|slot| &self.orders[slot]);
+        offer.is_some_and(|offer| offer.is_aside && !self.is_dead(offer))
     }
 
     /// Until when a stop waits to learn what has ended its owner's offers, if any is aside. It is no longer

@@ -3,10 +3,15 @@
 //! The later of the two takes. Where either came to rest while the book was down, they do so in the order of
 //! their dates, as if it had been up: each is first *parked*, out of its queue, and they come back earliest first.
 
+use crate::order::Order;
 use crate::orders::Slot;
 use crate::{Book, CALL, Event, PORTION};
 use harbourline_types::book::Ending;
 use harbourline_types::{CloseCause, Side, TimeInForce};
+
+fn must_park(later: &Order, earlier: &Order) -> bool {
+    (later.is_late || earlier.is_late) && !later.was_parked
+}
 
 impl Book {
     /// The best bid and ask, the later first, if they cross and may trade.
@@ -45,7 +50,7 @@ impl Book {
         };
         self.emit(Event::Uncrosses);
         let (taker, offer) = (self.orders[later], self.orders[earlier]);
-        if (taker.is_late || offer.is_late) && !taker.was_parked {
+        if must_park(&taker, &offer) {
             self.orders.change(later, |order| (order.was_parked, order.is_parked) = (true, true));
         } else if taker.tif == TimeInForce::PostOnly {
             self.close(later, Ending::Closed(CloseCause::WouldTake));
@@ -67,8 +72,10 @@ impl Book {
                 self.withdraw(dead);
                 continue;
             }
-            let is_next =
-                |pair: &(Slot, Slot)| pair.0 == slot && self.orders[pair.1].owner != taker.owner;
+            let is_next = |&(later, earlier): &(Slot, Slot)| {
+                let maker = &self.orders[earlier];
+                later == slot && maker.owner != taker.owner && !must_park(&taker, maker)
+            };
             let Some((_, maker)) = self.crossing().filter(is_next) else { break };
             let lots = self.orders[slot].free().min(self.orders[maker].free());
             self.orders.change(slot, |order| order.pick(lots));

@@ -151,7 +151,12 @@ impl Book {
             // An order goes on waiting for a holder, though other offers have come since.
             let may_await_holder =
                 !oldest.entry.is_end() && self.waits.has_other_than(oldest.arrival);
+            // An end of an offer that has died while it was aside goes on when that is closed.
+            let may_await_close = self.waits.has_other_than(oldest.arrival)
+                && target_of(&oldest.entry)
+                    .is_some_and(|id| self.matching.offers.get(&id).is_none());
             self.sweeps.is_empty()
+                && !may_await_close
                 && oldest.wait.delayed_until == 0
                 && !may_await_holder
                 && !self.may_wait(oldest, 0)

@@ -493,6 +493,7 @@ impl Naive {
             while let Some((newer, older)) = self.cross()
                 && newer.order == taker
                 && older.order.party.owner != taker.party.owner
+                && (was_parked || !older.is_late)
             {
                 let (lots, maker) =
                     (self.free(&newer).min(self.free(&older)), older.order.party.order);
@@ -640,7 +641,7 @@ impl Naive {
             || earlier.iter().any(concerns)
             || target(entry)
                 .or(if let Entry::Displace { offer, .. } = entry { Some(*offer) } else { None })
-                .and_then(|id| self.find(id))
+                .and_then(|id| self.live(id))
                 .is_some_and(|at| self.offers[at].is_aside == Some(true))
     }
 
@@ -851,8 +852,21 @@ impl Naive {
         for (at, waiter) in self.waiters.iter().enumerate() {
             let is_order =
                 waiter.entry.placing().is_some() || matches!(waiter.entry, Entry::Sweep(_));
+            // An offer that expires while it is aside is closed at the caller's pace.
+            let (named, is_restore) = match waiter.entry {
+                Entry::Displace { offer, .. } => (Some(offer), false),
+                Entry::Restore { offer, .. } => (Some(offer), true),
+                ref entry => (target(entry), false),
+            };
+            let is_aside =
+                |id| self.find(id).is_some_and(|at| self.offers[at].is_aside == Some(true));
             assert!(
                 is_order
+                    || named.is_some_and(|id| if is_restore {
+                        self.held(id) > 0
+                    } else {
+                        is_aside(id)
+                    })
                     || self.is_held_back(at)
                     || at > 0
                     || self.let_in(at).next().is_some()

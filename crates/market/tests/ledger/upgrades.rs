@@ -235,6 +235,25 @@ fn known_issue_an_offer_that_is_aside_stays_open_if_its_groups_upgrade_while_the
 }
 
 #[test]
+#[should_panic(expected = "it is listed as ending")]
+fn known_issue_an_own_offer_stays_open_if_the_sweep_that_passed_it_crosses_an_upgrade() {
+    for is_upgraded in [false, true] {
+        let mut s = Script::new(5, 2);
+        s.conditions.repeats = 0.0;
+        let own = s.rest(1, sell(99, 1));
+        s.rest(0, sell(100, 1));
+        let sweep = s.sweep(1, &[(buy(100, 1), &[])]);
+        s.run_for(12);
+        s.cut.insert(BASE);
+        is_upgraded.then(|| upgrade_all(&mut s));
+        assert_eq!(s.outcome(sweep), Ok(1));
+        s.finish();
+        assert!(is_upgraded || s.closed(own).is_some());
+        assert!(s.closed(own).is_some(), "it is listed as ending");
+    }
+}
+
+#[test]
 fn the_panel_ends_a_fill_that_crosses_an_upgrade() {
     let (mut s, _) = cut_off_with_a_claim_out(5);
     upgrade_all(&mut s);

@@ -327,3 +327,16 @@ fn no_entries_or_grants_take_an_ask_outside_its_terms_or_keep_it_locked() {
         liar.s.groups[0].renew_twin();
     });
 }
+
+#[test]
+#[should_panic(expected = "its owner signed nothing")]
+fn known_issue_it_can_end_an_ask_by_a_bid_in_its_owners_name() {
+    let mut liar = Liar::new();
+    let offer = liar.s.rest(0, sell(100, 1));
+    let own = bid(1, buy(100, 1), Ioc);
+    let party = Party { owner: account(0), ..own.party };
+    let displace = Entry::Displace { market: MarketId(0), side: Side::Sell, offer };
+    liar.enter(vec![place(Placing { party, ..own }), displace], None);
+    liar.s.run_for(3_000);
+    assert_eq!(liar.s.closed(offer), None, "its owner signed nothing");
+}

@@ -218,3 +218,49 @@ fn an_order_that_is_taken_and_closed_before_its_answer_counts_only_the_trades_th
     }
     assert!(seen > 0);
 }
+
+#[test]
+fn the_audit_follows_an_offer_that_expires_while_it_is_aside() {
+    for life in 40..70 {
+        let mut s = script(2, 3);
+        let expires_at = Some(s.now + life);
+        let ask = s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Gtc) });
+        s.run_for(30);
+        s.cancel(0, ask);
+        s.place(0, buy(100, 1), Ioc);
+        s.finish();
+        let mut s = script(2, 3);
+        s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Gtc) });
+        s.run_for(30);
+        s.place(0, buy(100, 1), Ioc);
+        s.finish();
+    }
+}
+
+#[test]
+fn and_a_cross_with_a_plain_bid_and_then_one_from_an_earlier_cut() {
+    let mut s = script(5, 3);
+    s.rest(0, buy(101, 1));
+    cut_off_keeper(&mut s);
+    s.rest(0, buy(100, 1));
+    s.cut.clear();
+    s.run_for(3_000);
+    s.place(1, sell(100, 2), Gtc);
+    s.cut.insert(QUOTE);
+    s.run_for(6_000);
+    s.finish();
+    assert_eq!(s.trades, 2);
+}
+
+#[test]
+#[should_panic(expected = "it is dated after its ask's expiry")]
+fn known_issue_a_bid_with_no_claim_dates_its_trade_when_its_sender_grants_that() {
+    let mut s = script(2, 3);
+    let expires_at = Some(s.now + 53);
+    s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Gtc) });
+    s.run_for(40);
+    let soon = Some(s.now + 500);
+    s.order(1, Order { expires_at: soon, ..Order::new(buy(100, 1), Gtc) });
+    s.finish();
+    assert!(s.settled(BASE)[0].time < expires_at, "it is dated after its ask's expiry");
+}
