@@ -398,3 +398,4 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 990 [A reading of format 7's checks](990-a-reading-of-format-7s-checks.md)
 - 1000 [Making the one book the only matching](1000-one-matching.md)
 - 1001 [What became of the old matching's tests](1001-the-tests-of-the-old-matching.md)
+- 1101 [A second reading of the cutover](1101-a-second-reading-of-the-cutover.md)

@@ -17,7 +17,7 @@
 
 **Not tried.** `Ran` could name a keeper's own entries by their receipts.
 
-**Tests.** These were changed, and need a second reader.
+**Tests.** These were changed. [A second reading](../1101-a-second-reading-of-the-cutover.md) put the old speeds back beside the new.
 
 | In `sim` | Change |
 |---|---|
@@ -26,4 +26,4 @@
 | `surge` | Runs at 1,400,000 bytes a second in place of 1,000,000, with the same rates. A run at the old speed is expected to fail. |
 | `surge::at_half_as_much_again_*` | Cancels may take 2 s. Their old limit of 1 s is expected to fail. |
 
-Two expected failures of `surge` now pass, and are plain tests. But in three runs of other builds and rates, an order took 511 to 675 ms two seconds after a surge.
+Two expected failures of `surge` pass at the new speed. At the old one, that of too few fills still fails, and by more. But in three runs of other builds and rates, an order took 511 to 675 ms two seconds after a surge.

@@ -141,7 +141,11 @@ fn run_at(speed: u64, rate: u64, recovery: Micros) -> Figures {
 
 #[test]
 fn a_surge_holds_no_lock_for_long_and_is_over_within_ten_seconds() {
-    let over = run(3 * BEST_RATE, 10 * SECOND);
+    assert_over_within_ten_seconds(BYTES_A_SECOND);
+}
+
+fn assert_over_within_ten_seconds(speed: u64) {
+    let over = run_at(speed, 3 * BEST_RATE, 10 * SECOND);
     assert!(over.refusal_p99_ms > 0, "there was no overload");
     assert!(over.undone_after == 0 && over.longest_after_ms < 1_000, "{over:?}");
 }
@@ -161,12 +165,17 @@ fn known_issue_a_network_refuses_orders_at_a_load_that_format_6_carried() {
 
 #[test]
 fn at_half_as_much_again_a_network_does_its_best_refuses_for_certain_and_is_soon_back_to_normal() {
+    assert_best_at_half_as_much_again(BYTES_A_SECOND, 2_000);
+}
+
+fn assert_best_at_half_as_much_again(speed: u64, cancel_ms: u64) {
     let [carried, over, best] =
-        [CARRIED_RATE, 3 * CARRIED_RATE / 2, BEST_RATE].map(|rate| run(rate, 2 * SECOND));
-    assert_eq!((carried.refused_cancels, carried.longest_refusal_ms), (0, 0));
+        [CARRIED_RATE, 3 * CARRIED_RATE / 2, BEST_RATE].map(|rate| run_at(speed, rate, 2 * SECOND));
+    assert_eq!(carried.refused_cancels, 0);
+    assert_eq!(carried.longest_refusal_ms, 0, "it carries less: {carried:?}");
     assert!(over.filled >= carried.filled && best.done >= carried.done, "{over:?}, {best:?}");
     assert!(10 * over.done >= 9 * best.done, "{over:?}");
-    assert!(over.refused_cancels == 0 && over.cancel_p99_ms < 2_000, "{over:?}");
+    assert!(over.refused_cancels == 0 && over.cancel_p99_ms < cancel_ms, "{over:?}");
     assert!((1..2_000).contains(&over.refusal_p99_ms), "{over:?}");
     assert!((1..2_000).contains(&over.longest_refusal_ms), "{over:?}");
     assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
@@ -175,8 +184,15 @@ fn at_half_as_much_again_a_network_does_its_best_refuses_for_certain_and_is_soon
 /// Answers come in clumps of a tenth of what a run counts, so each load is the sum of three runs.
 #[test]
 fn two_seconds_after_a_greater_surge_waits_are_short_again() {
+    assert_short_waits_after_greater_surges(BYTES_A_SECOND);
+}
+
+fn assert_short_waits_after_greater_surges(speed: u64) {
     let around = |rate: u64| -> Vec<Figures> {
-        [rate - 20, rate, rate + 20].into_par_iter().map(|rate| run(rate, 2 * SECOND)).collect()
+        [rate - 20, rate, rate + 20]
+            .into_par_iter()
+            .map(|rate| run_at(speed, rate, 2 * SECOND))
+            .collect()
     };
     let sums = |runs: &[Figures]| {
         runs.iter().fold((0, 0), |(done, filled), it| (done + it.done, filled + it.filled))
@@ -199,7 +215,11 @@ fn two_seconds_after_a_greater_surge_waits_are_short_again() {
 #[test]
 #[should_panic(expected = "refusals take over a second")]
 fn at_three_times_its_best_a_network_goes_on_working_and_refuses_within_a_second() {
-    let [best, over] = [BEST_RATE, 3 * BEST_RATE].map(|rate| run(rate, 2 * SECOND));
+    assert_working_at_three_times(BYTES_A_SECOND);
+}
+
+fn assert_working_at_three_times(speed: u64) {
+    let [best, over] = [BEST_RATE, 3 * BEST_RATE].map(|rate| run_at(speed, rate, 2 * SECOND));
     println!("{best:?}\n{over:?}");
     assert_eq!((best.refused_cancels, over.refused_cancels), (0, 0));
     assert!(100 * over.done >= 80 * best.done);
@@ -209,7 +229,11 @@ fn at_three_times_its_best_a_network_goes_on_working_and_refuses_within_a_second
 
 #[test]
 fn so_they_are_after_three_times_its_best() {
-    let over = run(3 * BEST_RATE, 2 * SECOND);
+    assert_short_waits_after_three_times(BYTES_A_SECOND);
+}
+
+fn assert_short_waits_after_three_times(speed: u64) {
+    let over = run_at(speed, 3 * BEST_RATE, 2 * SECOND);
     assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
 }
 
@@ -224,11 +248,55 @@ fn known_issue_at_half_as_much_again_the_slowest_cancels_take_over_a_second() {
 /// Neighbouring rates differ widely (journal 680), so the worst of three counts.
 #[test]
 fn at_three_times_its_best_a_network_still_fills_most_of_the_takers_that_it_could() {
-    let (best, rate) = (run(BEST_RATE, 2 * SECOND), 3 * BEST_RATE);
-    let surges = [rate - 20, rate, rate + 20].into_par_iter().map(|rate| run(rate, 2 * SECOND));
+    assert_most_fill_at_three_times(BYTES_A_SECOND);
+}
+
+fn assert_most_fill_at_three_times(speed: u64) {
+    let (best, rate) = (run_at(speed, BEST_RATE, 2 * SECOND), 3 * BEST_RATE);
+    let surges =
+        [rate - 20, rate, rate + 20].into_par_iter().map(|rate| run_at(speed, rate, 2 * SECOND));
     let over = surges.min_by_key(|surge| surge.filled).expect("there are three");
     assert!(100 * over.filled >= 55 * best.filled, "fills have collapsed: {over:?}");
     assert!(100 * over.filled >= 70 * best.filled, "too few takers fill in the surge");
+}
+
+/// The same loads and limits on the processors that format 6 was held to. See
+/// journal/bugs/one-book-writes-more.md.
+mod at_format_6s_speed {
+    use super::{FORMAT_6_BYTES_A_SECOND as SPEED, *};
+
+    #[test]
+    fn a_surge_is_over_within_ten_seconds() {
+        assert_over_within_ten_seconds(SPEED);
+    }
+
+    #[test]
+    #[should_panic(expected = "it carries less")]
+    fn known_issue_600_actions_a_second_are_not_carried() {
+        assert_best_at_half_as_much_again(SPEED, 1_000);
+    }
+
+    #[test]
+    fn two_seconds_after_a_greater_surge_waits_are_short_again() {
+        assert_short_waits_after_greater_surges(SPEED);
+    }
+
+    #[test]
+    #[should_panic(expected = "refusals take over a second")]
+    fn known_issue_at_three_times_refusals_take_over_a_second() {
+        assert_working_at_three_times(SPEED);
+    }
+
+    #[test]
+    fn two_seconds_after_three_times_waits_are_short_again() {
+        assert_short_waits_after_three_times(SPEED);
+    }
+
+    #[test]
+    #[should_panic(expected = "fills have collapsed")]
+    fn known_issue_at_three_times_too_few_takers_fill() {
+        assert_most_fill_at_three_times(SPEED);
+    }
 }
 
 #[test]

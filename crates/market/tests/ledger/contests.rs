@@ -119,7 +119,7 @@ fn one_rival_wins_beside_any_number_of_waiters_that_name_other_offers() {
 #[test]
 fn one_rival_wins_on_slow_links_beside_waiters_that_could_take_its_offers() {
     let iocs = |market, _| vec![Action::Place(Order::new(on(market, buy(200, 1)), Ioc)); 12];
-    for_each_seed("0..12", |seed| {
+    for_each_seed("0..100", |seed| {
         assert_eq!(besieged_beside(&mut network(seed, 400, 530..=600), (5, 500), iocs), 1);
     });
 }

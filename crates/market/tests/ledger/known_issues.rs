@@ -100,3 +100,41 @@ fn known_issue_a_crowded_group_takes_a_skipped_client_id_for_a_used_one() {
         "an id that was never used is said to have perhaps run"
     );
 }
+
+#[test]
+#[should_panic(expected = "the offer is still open")]
+fn known_issue_a_racer_is_told_that_an_offer_is_gone_whose_fill_then_aborts() {
+    let race = |is_cut| {
+        let mut s = Script::new(5, 3);
+        let bid = s.rest(OWNER, buy(100, 1));
+        s.cut.extend(Some(QUOTE).filter(|_| is_cut));
+        let [_, loser] = [KEY, OTHER].map(|racer| s.take(racer, sell(100, 1), bid));
+        let told = s.outcome(loser);
+        s.run_for(4_000);
+        s.finish();
+        (told, s.trades)
+    };
+    assert_eq!(race(false), (Err(Reason::OfferGone), 1));
+    assert_ne!(race(true), (Err(Reason::OfferGone), 0), "the offer is still open");
+}
+
+#[test]
+#[should_panic(expected = "its owner's offer stays")]
+fn known_issue_an_order_that_trades_in_a_cut_leaves_the_own_offer_that_it_passed() {
+    let stays = |cut_after| {
+        [Ioc, Fok].into_iter().any(|tif| {
+            let mut s = Script::new(5, 3);
+            let own = s.rest(OWNER, sell(100, 1));
+            s.rest(OTHER, sell(101, 1));
+            let order = s.place(OWNER, buy(101, 1), tif);
+            s.run_for(cut_after);
+            s.apart.insert((BASE, QUOTE));
+            s.run_for(4_000);
+            let has_traded = s.outcome(order) == Ok(1);
+            s.finish();
+            has_traded && s.closed(own).is_none()
+        })
+    };
+    assert!(!stays(18));
+    assert!(!stays(8), "its owner's offer stays");
+}

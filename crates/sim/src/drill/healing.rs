@@ -1,7 +1,7 @@
 //! A group that is back in reach, or only far away, is not blamed.
 
 use super::*;
-use harbourline_types::{Query, fixture};
+use harbourline_types::{Order, Query, fixture};
 
 const HOP: Micros = 3 * MILLISECOND;
 
@@ -57,6 +57,28 @@ fn groups_that_are_over_a_second_of_round_trip_apart_fill_every_taker() {
     takers.retain(|taker| taker.at >= BEGINS);
     println!("{:?}", waits(takers.iter()));
     assert_eq!(takers.iter().filter(|taker| !taker.filled).count(), 0);
+}
+
+/// An order that has its answer is in its book (D9), however early the taker comes.
+#[test]
+fn so_far_apart_no_taker_misses_an_offer_that_has_been_answered() {
+    let distance = |a: PeerId, b: PeerId| u64::from(a.group() != b.group()) * 640 * MILLISECOND;
+    let mut plan = Plan { distance, healed_at: BEGINS + 8 * SECOND, ..idle(HOP) };
+    add_trade(&mut plan, SECOND..BEGINS + 8 * SECOND, 5 * ORDER_GAP);
+    let mut world = World::new(&plan, false).unwrap();
+    remembering_signatures(|| world.run_until(plan.healed_at + 13 * SECOND)).unwrap();
+    let mut offered_at = std::collections::BTreeMap::new();
+    for sent in &world.sent {
+        let Action::Place(Order { limit, tif, .. }) = sent.act.action else { continue };
+        let (ended, outcome) = sent.ended.as_ref().expect("every order is answered");
+        if tif == TimeInForce::Gtc {
+            offered_at.insert(limit.market, *ended);
+        } else if sent.at >= 2 * SECOND {
+            let is_filled = matches!(outcome, Outcome::Answered(it) if !it.fills.is_empty());
+            let is_early = limit.side == Side::Sell && sent.at < offered_at[&limit.market];
+            assert!(is_filled || is_early, "the taker at {} got {outcome:?}", sent.at);
+        }
+    }
 }
 
 /// See journal/bugs/small-side-stops-trading.md.

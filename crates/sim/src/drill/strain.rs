@@ -54,6 +54,13 @@ fn with_processors_to_spare_no_pause_restart_stall_or_short_cut_costs_a_fill() {
     assert_eq!(lost, [0; 5]);
 }
 
+/// See journal/bugs/one-book-writes-more.md.
+#[test]
+#[should_panic(expected = "the load is too much with no fault")]
+fn known_issue_the_speed_that_carried_the_load_in_format_6_costs_fills() {
+    assert_eq!(unfilled(290_000, None), 0, "the load is too much with no fault");
+}
+
 fn assert_carried_close_to_capacity(case: Case) {
     let (sound, faulty) = rayon::join(|| unfilled(BARELY, None), || unfilled(BARELY, Some(case)));
     assert_eq!(sound, 0, "the load is too much with no fault");

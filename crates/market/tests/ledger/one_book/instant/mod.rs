@@ -57,7 +57,7 @@ fn races_trade_as_in_an_instant_exchange_but_for_edits_that_take() {
     let [edits, own, plain] = counts.map(AtomicU64::into_inner);
     let races = edits + own + plain;
     println!("Of {races} races {edits} need an edit that takes, and {own} a delay's own offer");
-    assert!(edits <= races.div_ceil(50));
+    assert!(edits.max(own) <= races.div_ceil(50));
 }
 
 /// A judge that explained anything would show nothing.
