@@ -182,8 +182,7 @@ fn the_seeds_of_a_late_repeat_and_of_a_twins_stall_keep_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "price-time priority")]
-fn known_issue_the_audit_fails_some_runs_of_a_book() {
+fn the_audit_follows_a_book_through_false_entries_and_offers_that_die_aside() {
     for seed in [20_000_027, 20_000_035, 20_000_066, 20_000_140, 20_000_993] {
         simulate(seed, &[], false).unwrap();
     }

@@ -46,7 +46,11 @@ pub struct Offer {
 }
 
 impl Offer {
-    pub fn new(order: Placing, arrival: u64, number: u64) -> Offer {
+    /// Whatever a sender calls a take, it never rests.
+    pub fn new(mut order: Placing, arrival: u64, number: u64) -> Offer {
+        if order.named.is_some() && order.tif != TimeInForce::Fok {
+            order.tif = TimeInForce::Ioc;
+        }
         let (picked, unsettled, held, rank, is_disowned) = Default::default();
         let (is_aside, was_passed, stays, is_late, is_parked, was_parked, tied) =
             Default::default();
@@ -91,7 +95,6 @@ impl Offer {
 
     pub fn may_rest(&self) -> bool {
         matches!(self.order.tif, TimeInForce::Gtc | TimeInForce::PostOnly)
-            && self.order.named.is_none()
     }
 
     pub fn unpicked(&self) -> Lots {

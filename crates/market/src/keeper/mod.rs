@@ -171,6 +171,10 @@ impl Exchange {
                 }
             }
             Event::Done(ticket) => {
+                // One that is done and was never released is nonsense, which the record leaves out (D20).
+                let is_its =
+                    |last: &mut Move| matches!(last, Move::Entered(its, _) if *its == ticket);
+                self.keeper.kept(book).moves.pop_if(is_its);
                 self.keeper.fills.forget_arrival(book.sender, ticket);
                 match ticket.side {
                     Side::Sell => self.finish_entry(self.cx.group, ticket.number, out),
