@@ -8,6 +8,8 @@ This entry first listed sixteen bugs and four leads. [1010](1010-a-self-trade-is
 | By | Result |
 |---|---|
 | 100,000 fresh races, from seed 3,000,000 | About 1.1% need the exception for an edit, and 1.4% that for a delay's own offer. 37 failed. 33 of those had a delay; three were read, and in each the judge did not let a post-only order see an offer that stays. Three showed a fault of priority and one of the audit, which are fixed. |
+| 24,000 more after those fixes, from seed 5,000,000 | One failed, and is listed below. A full 100,000 has not been run since. |
+| Simulator seeds from 21,000,000 | The 73rd failed: 21000072, where a follow-up "cannot spend what a certificate gave it". It is not traced, and the run stopped there. |
 | `sim --fairness`, 12 seeds | No liar won a race. |
 | The outside checker, and testers on real peers | They found honest runs that the audit failed, and the first two bugs below. |
 
@@ -21,11 +23,14 @@ Each has a line in `docs/known-issues.md`. The tests are in `market`.
 |---|---|---|
 | An ask's trade is dated after its expiry, by up to a hop, if the sender grants it. It was picked in time. | The sender dates it, and does not know the expiry. An earlier date could fall behind what it has told readers (S5). | `one_book::interplay::known_issue_a_bid_with_no_claim_*` |
 | 4,096 sweeps under way make a snapshot of 18.8 MB, against a bound of 16.4. It was 21.8. | Each sweep's signed request is saved once for its attempt, its hold, its escrow and the engine. | `piles::known_issue_*` |
+| Lots that an edit lets go are had by an earlier order that has waited, and not by a later one that rests across them. No instant exchange of the judge's gives that. | By one reading the book is right, and the judge lacks a waiter's turn. It was not changed to match. | `one_book::instant::known_issue_*` |
 | If a failing sweep's home reaches the keeper well before the sender, a seller loses its trade, and the market is down for a round trip. | The sender has pledged those lots, and may not free them on the keeper's word. Waiting for it would add a round trip to every failing sweep of a third home. | `one_book::interplay::known_issue_a_failing_sweep_*` |
 | An own offer stays open, though an answer lists it, if it is aside while its groups upgrade apart, or if the sweep that passed it is undecided then. | No entry outlives an upgrade, and no row has those offers. It matters first from format 7 to the next. | `upgrades::known_issue_an_offer_that_is_aside_*`, `known_issue_an_own_offer_*` |
 | An over-faulted sender can end any ask, by a bid in its owner's name. | The keeper would have to check the signed request behind each bid that meets an own offer. | `one_book::false_sender::known_issue_*` |
 | In a cut that the keeper has not noticed, a bid takes the best ask that it finds, and not the first that crossed it. | Only a book that is down goes by dates. | `turns::known_issue_a_bid_from_a_cut_*` |
 | An edit that comes while the book is down holds nothing. | Nothing can be picked then. | `turns::known_issue_an_edit_that_comes_*` |
+
+The outside checker's finds, which entry 1030 lists, are not followed up here. The worst is that racers are told `offer_gone` while the winner's lots are only picked, and its fill may yet abort.
 
 ## Limits that we accept
 

@@ -105,3 +105,10 @@ fn lots_that_an_edit_lets_go_are_first_for_an_order_that_has_rested_across_them(
 fn the_audit_lets_an_order_wait_for_a_holder_though_other_offers_have_come() {
     needs_exception(3_032_667);
 }
+
+/// The judge gives those lots to the order that rests across them.
+#[test]
+#[should_panic(expected = "nothing explains")]
+fn known_issue_an_earlier_waiter_has_the_lots_that_an_edit_lets_go() {
+    needs_exception(5_008_961);
+}
