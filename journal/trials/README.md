@@ -200,3 +200,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `hub-account.patch` has peer 1 count its records, inputs and frames by kind, into the folder that `PROBE` names ([1110](../1110-what-the-hub-pays-for.md)).
 
 `second-copy-waits.patch` applies to `454516c8`. A stream's second copy is then ordered only if its first fails ([1112](../1112-the-second-copy-waits.md)).
+
+`previews-and-slow-member.patch` applies to `e5c4f5c6`. It sends a block's inputs ahead of it ([1063](../1063-previews.md)), and goes round a slow member ([1064](../1064-a-slow-member.md)). Two tests fail with it.
