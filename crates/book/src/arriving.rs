@@ -180,7 +180,8 @@ impl Book {
             Entry::Stop(stop) => self.wait_of_stop((arrival.ticket.side, stop.owner))?,
             _ => self.ties_of_edited(arrival)?,
         };
-        Some(*arrival.gives_up_at.get_or_insert(until)).filter(|until| self.state.now < *until)
+        let until = until.min(*arrival.gives_up_at.get_or_insert(until));
+        (self.state.now < until).then_some(until)
     }
 
     /// A quick test of whether an order could have to wait for its owner's offers, for held ones, or for

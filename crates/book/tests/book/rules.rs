@@ -131,6 +131,18 @@ fn a_failing_sweep_neither_shrinks_an_edit_nor_turns_a_reduction_into_a_cancel()
 }
 
 #[test]
+fn an_edit_waits_no_longer_than_the_sweeps_that_are_left() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 5))]);
+    rig.sweep(sweeping(order(2, 2, (Buy, 100, 1)), 0));
+    rig.now += 1_000;
+    let (later, _) = rig.sweep(sweeping(order(3, 3, (Buy, 100, 1)), 0));
+    rig.enter(Sell, &replace(1, order(4, 1, (Sell, 101, 5))), 0);
+    assert_eq!(rig.book.next_timer(), Some(3_251));
+    fail(&mut rig, later);
+    assert_eq!(rig.book.next_timer(), Some(2_251));
+}
+
+#[test]
 fn no_order_waits_for_a_sweep_whose_time_is_up() {
     let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 1, (Sell, 101, 2))]);
     rig.sweep(sweeping(order(3, 2, (Buy, 100, 1)), 0));

@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+/// The least time past a sweep's deadline that orders leave for its abort to reach the book (D15).
+const ABORT_MS: Millis = 250;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Parts {
     /// By the numbers of their entries.
@@ -74,7 +77,8 @@ impl Exchange {
                 !is_alone && self.sweeps.rivals.is_in_debt(&self.cx, fill.home, party.owner);
             let timings = &self.cx.genesis.timings;
             let waits_ms = if is_debtors { 0 } else { timings.claim_wait_ms };
-            let awaited_ms = timings.longest_star_ms();
+            let awaited_ms =
+                timings.longest_star_ms().max(timings.fill_deadline_ms.saturating_add(ABORT_MS));
             let sweep = Sweeping {
                 fill,
                 market,

@@ -1,6 +1,7 @@
 //! Orders get what they would have had in their turns, though they cross, wait or meet held offers
 //! (D12, D15, D16).
 
+use crate::harness::Conditions;
 use crate::priority::BOTH_WAYS;
 use crate::script::*;
 use harbourline_types::*;
@@ -58,6 +59,26 @@ fn the_first_sweep_that_fails_costs_no_other_order_its_price() {
 #[test]
 fn nor_does_one_that_runs_out_of_time() {
     assert_eq!(behind_a_failing_sweep(101, 5_000), [100]);
+}
+
+#[test]
+fn a_pick_is_awaited_past_its_sweeps_deadline_however_soon_appeals_begin() {
+    let (genesis, opening) = fixture::small_network(4, 3, FUNDS);
+    let timings = Timings { appeal_after_ms: 2_000, ..Timings::default() };
+    let genesis = Genesis::new(GenesisFile { timings, ..GenesisFile::clone(&genesis) }).unwrap();
+    let mut s = Script::on((genesis.into(), opening), Conditions::CALM, 1);
+    let ask = s.rest(0, on(2, sell(100, 1)));
+    s.sweep(1, &[(on(2, buy(100, 1)), &[]), (on(4, buy(100, 1)), &[])]);
+    s.finish();
+    let mut moves = s.records(ask.group).flat_map(|record| match record {
+        Record::Ran(ran) => &ran.moves[..],
+        _ => &[],
+    });
+    let awaited_ms = moves.find_map(|it| match it {
+        book::Move::Entered(_, book::Entry::Sweep(sweep)) => Some(sweep.awaited_ms),
+        _ => None,
+    });
+    assert_eq!(awaited_ms, Some(2_250));
 }
 
 #[test]

@@ -1,0 +1,29 @@
+# An ask's trade can be dated after its expiry
+
+**Found by** a tester, on real peers. It is open.
+
+**How it shows.** An ask is picked in time, but its certificate is dated at or after its signed expiry. That was 7 ms late in a plain run, and 407 and 449 ms with slow frames. Prices, sizes and balances are right, and the audit passes. It breaks D14, and the changelog's "none is dated after an expiry".
+
+**Cause.** [A late grant is dated at its pick](../956-a-late-grant-is-dated-at-its-pick.md) guessed that an ask needs nothing new. But the bid's group sets or bounds the date, and knows only the bids' expiries. The audit too checks only bids (`replay/settling.rs`).
+
+| The ask meets | Who dates the trade | Late by up to |
+|---|---|---|
+| A bid with no claim | The sender, at its grant | One hop |
+| A resting bid, which it takes | The same | One hop |
+| A claim from a group whose clock is ahead | The keeper, after the sender's lock (F2) | The gap between the clocks |
+
+A sweep's grant is dated in the same way, but was not tried.
+
+**Why the bids' cure does not carry over.** A sender can date a trade back to a bid's last moment because it sees that expiry coming, and holds its watermark there (S5). It hears of an ask only with the pick, when its watermark may have passed. An ask that takes can arrive and expire within one hop, so no warning is early enough. None of these was built:
+
+| Option | Costs |
+|---|---|
+| Send the ask's expiry with the pick, and date back to it | A poll by time at the sender skips that trade. That is a worse bug. |
+| The same, with the sender's watermark always 4.5 s behind | Lists by time lack the last 4.5 s. A fast clock still breaks it. |
+| The keeper tells its next expiry in advance, and the sender refuses what is behind its watermark | More messages, and still a refusal for a short-lived ask. The keeper must also end asks by the sender's clock. |
+| The sender refuses every pick that it cannot date in time | A short fill with no fault, which puts the market down for a round trip at anyone's will |
+| The certificate states the pick's time beside the trade's date | A new field in the pledges, for every client, the audit and the checker. No watermark need wait, even for bids. |
+
+The last looks best, since it alone covers every case with no refusal. The sender must bound that time as it bounds `Replies::time`.
+
+**Tests.** Expected to fail, in the ledger's `known_issues`, one for each row of the first table: `known_issue_*_after_its_expiry`.
