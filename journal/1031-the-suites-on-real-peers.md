@@ -20,6 +20,13 @@ Most had never run on it. These are all the tests outside the ledger's own that 
 | `offers_at_the_best_price_that_never_trade_*` | It forged signed prices, which "entered as signed" now catches first. | Forges the entries |
 | `a_late_switch_is_caught_if_history_shows_no_fence_*` | A switch no longer waits before it fires. | `a_switch_whose_stop_is_late_*` |
 
+## Python's tests that other changes outdated
+
+| Test | Why it failed | Now |
+|---|---|---|
+| `test_founded.py::test_an_edit_by_name_*` (three) | They call the internal `NamedEdits.run`, to which 9253b6a1 gave a third wanted term. The type checker does not read tests. The first guesses, 9f137385, 2bc0535f and the one book's edits, were wrong. | They pass no other changes. The assertions are the same. |
+| `buyers.page`, for `test_lived.py::test_a_purchase[page-*]` and `test_seatless.py::test_an_asset_joins_*[for_tests]` | It drove the old page's controls (journal 1090). | The same steps and waits on the new page: the ask shows, 1 fills at 20, the trade is listed, and a bid at 12 is cancelled by keyboard. It now also demands the ask's exact price, and the trade's market and role. It dismisses the fill's notice, since after a slow answer the page asks before another order. |
+
 ## Tests that were right
 
 | Test | Fault |

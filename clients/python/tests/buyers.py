@@ -15,7 +15,7 @@ from pathlib import Path
 
 import aiohttp
 from conftest import BINARY, Dev, run
-from playwright.async_api import async_playwright
+from playwright.async_api import Locator, async_playwright
 
 from harbourline import Key
 
@@ -119,22 +119,27 @@ async def fix(dev: Dev) -> AsyncIterator[Buy]:
 
 @asynccontextmanager
 async def page(dev: Dev) -> AsyncIterator[Buy]:
+    def shown(selector: str, pattern: str) -> Locator:
+        return tab.locator(selector, has_text=re.compile(pattern))
+
+    async def bid(price: str) -> None:
+        await tab.fill("#price", price)
+        await tab.fill("#amount", "1")
+        await tab.click("#submit")
+
     async def buy(market: str) -> None:
         await tab.select_option("#market", label=market)
-        await tab.locator("#book", has_text="20").wait_for()
-        await tab.fill("#price", "20")
-        await tab.fill("#size", "1")
-        await tab.click("#buy")
-        await tab.locator("#messages", has_text=re.compile(r"Filled 1[.0]* at 20")).wait_for()
-        await tab.locator("#own-trades", has_text=re.compile(r"buy\s*20")).wait_for()
-        await tab.fill("#price", "12")
-        await tab.click("#buy")
-        await (
-            tab.locator("#orders tr", has_text=re.compile(r"buy\s*12"))
-            .get_by_text("Cancel")
-            .press("Enter")
-        )
-        await tab.locator("#messages", has_text="Cancelled").wait_for()
+        await shown("#asks .sell", r"^20(\.0+)?$").wait_for()
+        await bid("20")
+        await shown(".notice", r"Filled 1(\.0+)? at 20(\.0+)?\.").wait_for()
+        # The page asks before another order while a slow one's notice is unread.
+        await tab.get_by_label("Dismiss").evaluate_all("all => all.forEach((it) => it.click())")
+        await tab.get_by_role("tab", name="My trades").click()
+        await shown("#trades tr", rf"{market}\s*Buy\s*Taker\s*20").wait_for()
+        await tab.get_by_role("tab", name="Open orders").click()
+        await bid("12")
+        await shown("#open tr", r"Buy\s*Limit\s*12").get_by_text("Cancel").press("Enter")
+        await shown(".notice", "Cancelled").wait_for()
 
     async with (
         serving("page", "--port", "0", "--genesis", own_genesis(dev)) as port,

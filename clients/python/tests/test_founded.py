@@ -29,9 +29,10 @@ from harbourline.ccxt.named_edits import NamedEdits
 from harbourline.clock import Instant
 from harbourline.postcard import encode
 from harbourline.records import Claimed, Record, Tape
+from harbourline.results import OrderChanges
 
 MARKET, ASSETS = "BTC/EUR", {"BTC": 8, "EUR": 2, "GOLD": 4}
-EDITED = D(1), D(1010)
+EDITED = D(1), D(1010), OrderChanges()
 SPEC = 'name = "founded"\n' + "".join(
     f'[[asset]]\nsymbol = "{symbol}"\ndecimals = {decimals}\n'
     for symbol, decimals in ASSETS.items()
