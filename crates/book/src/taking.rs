@@ -240,6 +240,9 @@ impl Book {
             Err(Reason::NotEnoughOffered)
         } else if live().any(|offer| offer.is_held() || self.state.ties.has_picked(offer)) {
             Err(Reason::Contended)
+        } else if live().any(|offer| offer.open > 0) {
+            // The taker's group says whether it has gone, once the fills that have it end.
+            Err(Reason::InDoubt)
         } else if self.named(other, named).len() > 0 {
             Err(Reason::OfferGone)
         } else {

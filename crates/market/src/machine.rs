@@ -269,6 +269,7 @@ impl Machine for Exchange {
         self.tend_books(out);
         self.tend_entries(out);
         self.give_up_counts(out);
+        self.give_up_races(out);
         self.resume_actions(out);
         self.publish_feeds(out);
         self.send_replies(out);

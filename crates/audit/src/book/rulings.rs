@@ -33,7 +33,7 @@ fn agree(due: Ruling, told: Ruling) -> bool {
     // An end may reach an expired offer before its close does.
     let overtakes = due == Ending::Closed(CloseCause::Expired) && matches!(told, Ending::Entry(_));
     let is_held = due == Ending::Refused(Reason::NotEnoughOffered)
-        && told == Ending::Refused(Reason::Contended);
+        && matches!(told, Ending::Refused(Reason::Contended | Reason::InDoubt));
     due == told || overtakes || is_held || reason(due).is_some() && reason(due) == reason(told)
 }
 

@@ -324,6 +324,12 @@ impl Naive {
                 {
                     Reason::Contended
                 }
+                Some(side)
+                    if side != order.limit.side
+                        && self.live(named).is_some_and(|at| self.offers[at].open > 0) =>
+                {
+                    Reason::InDoubt
+                }
                 _ if self
                     .find(named)
                     .is_some_and(|at| self.offers[at].order.limit.side != order.limit.side) =>

@@ -43,6 +43,14 @@ impl Fills {
         self.open.contains_key(&(fill, sender))
     }
 
+    /// The open fills that have lots of `order`.
+    pub fn with_picks_of(&self, order: &ActionId) -> Vec<FillId> {
+        let has_it = |picks: &Picks| {
+            picks.taker == *order || picks.picks.iter().any(|pick| pick.maker == *order)
+        };
+        self.open.iter().filter(|(_, picks)| has_it(picks)).map(|((fill, _), _)| *fill).collect()
+    }
+
     pub fn begin_arrival(&mut self, (sender, ticket): (GroupId, Ticket), entry: &Entry) {
         let claim = match entry {
             Entry::Place { claim, .. } => claim.map(|sequence| FillId { home: sender, sequence }),
@@ -133,6 +141,7 @@ impl Exchange {
     fn leave_unfilled(&mut self, book: BookId, picks: Picks, reason: Reason) {
         self.keeper.partner(book.sender).questions.go_down(reason);
         self.note_failure(&picks.taker, reason);
+        self.note_failed_picks(book.sender);
         self.keeper.fills.ended.push_back(Ended { book, fill: None, picks, settled: Vec::new() });
     }
 
@@ -254,6 +263,12 @@ impl Exchange {
             let (market, taker) = (book.market, *order);
             let picks = Picks { market, taker, side: Side::Sell, picks: Vec::new() };
             self.open_fill(book, &picks, out).map_or_else(refused, |_| Ruling::Ended(Ending::Ran))
+        } else if ruling == refused(Reason::InDoubt)
+            && self.keeper.fills.arrivals.get(order).is_some_and(Option::is_some)
+            && self.keeper.fills.ended.iter().any(|ended| ended.fill.is_none())
+        {
+            // A sender never hears of picks for which no fill could open.
+            refused(Reason::Contended)
         } else if lacks_offer && is_astray() != Some(true) {
             refused(Reason::OfferGone)
         } else {
@@ -280,6 +295,7 @@ impl Exchange {
     ) {
         let reason = match ruling {
             Ruling::Sized { .. } | Ruling::Passed(_) | Ruling::Aside => return,
+            Ruling::Ended(Ending::Refused(Reason::InDoubt)) => Reason::Contended,
             Ruling::Ended(Ending::Refused(reason)) => reason,
             Ruling::Ended(Ending::Closed(cause)) => cause.reason(),
             Ruling::Ended(Ending::Entry(_)) => Reason::CancelledFirst,
@@ -299,6 +315,7 @@ impl Exchange {
             (BookId { sender: with, market: picks.market }, settled_of(&picks, trades));
         if settled != picks.picks {
             self.keeper.partner(with).questions.go_down(Reason::GroupUnreachable);
+            self.note_failed_picks(with);
         }
         self.keeper.fills.ended.push_back(Ended { book, fill: Some(fill), picks, settled });
     }

@@ -21,8 +21,14 @@ impl Exchange {
         out: &mut Output,
     ) {
         let open = self.cx.engine.wanted_grant(fill).filter(|_| fill.home == keeper);
-        let Some(open) = open.filter(|open| open.kind.sweep().is_none()).cloned() else { return };
-        let trades = match self.allowed_trades(keeper, &open, (picks, picked_at)) {
+        let Some(open) = open.filter(|open| open.kind.sweep().is_none()).cloned() else {
+            return self.note_failed_picks(keeper);
+        };
+        let allowed = self.allowed_trades(keeper, &open, (picks, picked_at));
+        if allowed.as_ref().map_or(0, Vec::len) < picks.picks.len() {
+            self.note_failed_picks(keeper);
+        }
+        let trades = match allowed {
             Ok(trades) => trades,
             Err(reason) => return self.cx.engine.refuse(fill, reason, out),
         };

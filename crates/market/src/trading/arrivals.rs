@@ -31,11 +31,13 @@ pub struct Arrival {
     pub failure: Option<Reason>,
     /// Whether it is an edit that has yet to learn what the orders before it have traded.
     pub awaits_count: bool,
+    /// Whether it is a take that has yet to learn if its rivals have had the offer.
+    pub awaits_winner: bool,
 }
 
 impl Arrival {
     pub fn is_over(&self) -> bool {
-        self.is_ruled && self.open_fills == 0 && !self.awaits_count
+        self.is_ruled && self.open_fills == 0 && !self.awaits_count && !self.awaits_winner
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::exchange::Exchange;
 use crate::tables::Mark;
+use crate::trading::races::is_books_refusal;
 use harbourline_types::{
     FillId, FillKind, Filled, GroupId, Lots, Millis, Output, Reason, Record, Side, Trade,
 };
@@ -9,8 +10,20 @@ use harbourline_types::{
 impl Exchange {
     pub(crate) fn release_fill(&mut self, fill: FillId, with: GroupId, reason: Reason) {
         self.note_shortfall(fill, Err(reason));
+        if self.has_lost_asks(fill, with, reason) {
+            self.note_failed_picks(with);
+        }
         self.unreserve_orders(fill, with);
         self.end_picks(fill, with, &[]);
+        self.follow_winner(fill, with);
+    }
+
+    /// Whether a fill that is released may have had picks in a book that `keeper` keeps.
+    fn has_lost_asks(&self, fill: FillId, keeper: GroupId, reason: Reason) -> bool {
+        self.trading.holds.get(fill).is_some_and(|hold| {
+            self.cx.half(hold.open.legs[0].limit.market).0 == Side::Buy
+                && (fill.home == keeper || !is_books_refusal(reason))
+        })
     }
 
     pub(crate) fn end_hold(
@@ -33,6 +46,7 @@ impl Exchange {
         let Some((open, arrival)) = hold.filter(|_| !trades.is_empty()) else {
             // To a reader of history, it has released all that it held.
             out.push(Record::Aborted { fill, held_ms: filled.held_ms });
+            self.note_failed_picks(with);
             return self.end_picks(fill, with, &[]);
         };
         let at = Mark::next(out);
@@ -48,6 +62,7 @@ impl Exchange {
         );
         self.credit_arrivals(arrival, at.record(self.cx.group), trades);
         self.end_picks(fill, with, trades);
+        self.follow_winner(fill, with);
         // A match has one taker, whose answer needs the whole of it (A8).
         let taker = trades[0].offer;
         let is_its_own = trades.iter().all(|trade| trade.offer_is_taker && trade.offer == taker);

@@ -17,6 +17,7 @@ mod expiry;
 mod fills;
 pub mod holds;
 mod placing;
+mod races;
 mod reducing;
 mod replacing;
 mod revoking;
@@ -36,6 +37,7 @@ use edits::Edits;
 use errands::Errands;
 use harbourline_types::FillId;
 use holds::Holds;
+use races::Races;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -48,6 +50,7 @@ pub struct Trading {
     pub errands: Errands,
     pub heirs: Heirs,
     pub holds: Holds,
+    pub races: Races,
     /// The last offer that has been ended for its expiry.
     pub expired_through: Option<Expiry>,
 }

@@ -37,7 +37,11 @@ impl Exchange {
         let Some(slot) = self.offers.slot_of(&order).filter(is_kept_there) else {
             return self.rule_edit(keeper, &order, ruling, out);
         };
+        let named = || self.trading.arrivals.get(slot)?.named;
         match ruling {
+            Ruling::Ended(Ending::Refused(Reason::InDoubt)) if let Some(offer) = named() => {
+                self.lose_race(slot, offer, out)
+            }
             Ruling::Rests | Ruling::Ended(Ending::Ran) => self.end_taking(slot, None, out),
             Ruling::Sized { .. } => {}
             Ruling::Passed(offer) => self.note_passed(slot, offer, out),

@@ -11,6 +11,7 @@ mod false_sender;
 mod instant;
 mod interplay;
 mod keeping;
+mod races;
 mod signers;
 mod stops;
 mod sweeping;

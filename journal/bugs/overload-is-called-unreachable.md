@@ -1,0 +1,9 @@
+# In an overload most orders are refused as `group_unreachable`
+
+**Open, and not traced.** [A surge on real peers](../1032-which-old-bugs-the-one-book-ends.md) had about 70% of its orders refused so for seconds on end, and for up to 10 s afterwards. One run of ten missed the promise of 10 s.
+
+**Likely cause, by reading.** One late claim (`notice_late_claims`) or one short fill (`end_picks`) puts all of a sender's books down (D17). They come up only when a question is answered within 2 s (`Questions::hear`), which an overloaded pair may not do for long. Each aborted fill that is still to end then starts that wait anew.
+
+**Next.** Count a surge's `Down` moves by their cause, and time its questions.
+
+**Test.** None.
