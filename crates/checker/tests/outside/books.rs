@@ -314,3 +314,35 @@ fn a_self_trade_that_ends_an_offer_or_hides_it_within_the_delay_is_caught() {
     story.buy(50, 1, 100, &[(20, 1, 100)]);
     is_caught(story.verdict("no offer is passed"), "and passed");
 }
+
+#[test]
+fn an_offer_that_a_self_trade_passed_is_owed_until_the_senders_late_word_and_no_longer() {
+    // The sender is silent, so the fence lapses and ask 10 comes back.
+    let back = || {
+        let mut story = three_asks(0);
+        story.buy(11, 1, 100, &[(20, 1, 100)]);
+        let ticket = story.enter(Sell, Entry::Restore { market: 0, side: Sell, offer: id(10) });
+        story.after(2000);
+        story.make(Move::Released(ticket));
+        story
+    };
+    let displacing = |mut story: Story, offer| {
+        let ticket = story.enter(Buy, Entry::Displace { market: 0, side: Sell, offer: id(offer) });
+        story.make(Move::Released(ticket));
+        story
+    };
+    let verdict = |mut story: Story, taken: Taken, check| {
+        story.buy(50, 3, 100, &[taken]);
+        story.verdict(check)
+    };
+    for (check, words) in [("no offer is passed", "and passed"), ("no needless shortfall", "short")]
+    {
+        assert_eq!(verdict(displacing(back(), 10), (20, 1, 100), check), "");
+        is_caught(verdict(back(), (20, 1, 100), check), words);
+        // The word ends no other offer, and none that its owner never passed.
+        is_caught(verdict(displacing(back(), 30), (20, 1, 100), check), words);
+        is_caught(verdict(displacing(three_asks(0), 10), (20, 2, 100), check), words);
+    }
+    assert_eq!(verdict(back(), (10, 2, 100), "picks are on offer"), "");
+    is_caught(verdict(displacing(back(), 10), (10, 2, 100), "picks are on offer"), "not on offer");
+}

@@ -66,6 +66,8 @@ pub struct Book<'a> {
     pub ties: BTreeMap<Ticket, Tie<'a>>,
     /// The offers that are set aside, and whose end the sender has agreed to (D8).
     displaced: BTreeSet<Id>,
+    /// Those that had their fence and delay before that word came, and are back until it does.
+    restored: BTreeSet<Id>,
     fills: HashMap<FillId, (Id, &'a [Pick])>,
     pub down: Option<Reason>,
     /// The last commit in which it came up.
@@ -129,7 +131,8 @@ impl<'a> Book<'a> {
     pub fn new(view: &'a View, market: u64) -> Self {
         let terms = view.genesis.market(market);
         let at = crate::wire::Ref { group: terms.base, height: 0, index: 0 };
-        let (offers, places, expiries, waiters, ties, displaced, fills) = Default::default();
+        let (offers, places, expiries, waiters, ties, displaced, restored, fills) =
+            Default::default();
         Self {
             view,
             market,
@@ -142,6 +145,7 @@ impl<'a> Book<'a> {
             waiters,
             ties,
             displaced,
+            restored,
             fills,
             down: None,
             came_up: 0,
@@ -180,6 +184,9 @@ impl<'a> Book<'a> {
                 }))
             }
             Entry::Restore { offer, .. } if self.displaced.contains(&offer) => {
+                Vec::from_iter(self.offer(offer))
+            }
+            Entry::Displace { offer, .. } if self.restored.contains(&offer) => {
                 Vec::from_iter(self.offer(offer))
             }
             ref entry => Vec::from_iter(entry.target().and_then(|id| self.offer(id))),
@@ -250,6 +257,7 @@ impl<'a> Book<'a> {
             Entry::Restore { offer, .. } if self.displaced.remove(&offer) => self.remove(offer),
             Entry::Restore { offer, .. } => {
                 self.offer_mut(offer).into_iter().for_each(|it| it.is_sure = true);
+                self.restored.insert(offer);
             }
             _ => {
                 let ended = Vec::from_iter(self.covered(waiter).into_iter().map(Offer::id));
@@ -407,8 +415,11 @@ impl<'a> Book<'a> {
     pub(super) fn apply(&mut self, made: &'a Move) {
         match *made {
             Move::Entered(ticket, ref entry) => {
-                if let Entry::Displace { offer, .. } = *entry {
-                    self.displaced.insert(offer);
+                match *entry {
+                    Entry::Displace { offer, .. } => _ = self.displaced.insert(offer),
+                    // One that is passed again has its fence and delay again.
+                    Entry::Restore { offer, .. } => _ = self.restored.remove(&offer),
+                    _ => {}
                 }
                 self.waiters
                     .insert(ticket, Waiter { ticket, entry, entered: self.now, holds: false });

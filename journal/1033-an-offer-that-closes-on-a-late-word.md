@@ -1,0 +1,35 @@
+# An offer that closes on a late word
+
+The checker's model was corrected after two runs had failed. **A second reader should judge it.**
+
+## The problem
+
+On a loaded machine the suite's seeds 1 and 4 broke "no offer is passed" and "no needless shortfall", five times in all. Each breach names one of two offers, and both have the same story.
+
+| | Seed 1, an ask | Seed 4, a bid |
+|---|---|---|
+| Its owner's order passes it, and the keeper enters `Restore` | 2-639 | 1-226 |
+| The sender is cut off. `Restore` runs, and the offer is back | 2-706, 1.8 s later | 1-255, 1.8 s later |
+| The sender's `Displace` comes, and the book ends the offer | 2-732 | 1-304 |
+| Its group certifies `Closed`, as `SelfTrade` | 2-732 | 2-401 |
+| The owner's answer lists it as ended | Yes | Yes |
+| The checker says that it was passed, or left | 2-757 | 1-370, 1-649 |
+
+So the checker wanted a trade with an offer whose escrow had gone back. D8 says that such an offer "closes after a fence and any delay", and both did. The model knew one order of events only, `Displace` before `Restore` runs. In the other it kept the offer for good. The audit's own replay has both orders.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| The product leaves the offer open once it is back | No. The owner's answer says that it ends (O10). |
+| The model doubts an offer that is back | No. A keeper could then hide it for as long as the sender is silent. |
+| The model drops any offer that a `Displace` names | No. A sender could end an offer that nobody passed, or skip the fence and delay. |
+| **`Displace` ends an offer whose last `Restore` has run** | Chosen |
+
+That `Restore` has been held to the fence and the delay. Until the `Displace` the offer is owed to takers, as before. Three checks get stricter: a later pick of it breaks "picks are on offer", it must close in time ("ends close offers"), and it may not go from under a waiting edit ("holds are kept").
+
+D8 did not say that the offer is back meanwhile. That stood only in the formats' source and the book's, and D8 now has the sentence. No run's seed, load or limits changed.
+
+## The forged records
+
+`an_offer_that_a_self_trade_passed_is_owed_until_the_senders_late_word_and_no_longer` in `books.rs` has the true story, and four that are caught: the offer is passed before the word, after a word for another offer, or after a word for one that was never set aside, and it is picked after the word.
