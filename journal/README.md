@@ -392,10 +392,31 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 976 [A bid that meets its owner's ask](976-a-bid-that-meets-its-own-ask.md)
 - 977 [Mending the one book](977-mending-the-one-book.md)
 - 980 [What the one book still lacks](980-what-the-one-book-still-lacks.md)
-- 1010 [A self-trade is a cancel](1010-a-self-trade-is-a-cancel.md)
-- 1011 [An edit counts what has traded](1011-an-edit-counts-what-has-traded.md)
-- 1012 [Hidden lots, crosses, and a commit's shares](1012-hidden-lots-and-crosses.md)
 - 990 [A reading of format 7's checks](990-a-reading-of-format-7s-checks.md)
 - 1000 [Making the one book the only matching](1000-one-matching.md)
 - 1001 [What became of the old matching's tests](1001-the-tests-of-the-old-matching.md)
+- 1010 [A self-trade is a cancel](1010-a-self-trade-is-a-cancel.md)
+- 1011 [An edit counts what has traded](1011-an-edit-counts-what-has-traded.md)
+- 1012 [Hidden lots, crosses, and a commit's shares](1012-hidden-lots-and-crosses.md)
+- 1030 [Checking the one book from outside](1030-checking-the-one-book-from-outside.md)
+- 1031 [The suites on real peers, on the one book](1031-the-suites-on-real-peers.md)
+- 1032 [Which of the old matching's bugs are gone, seen from outside](1032-which-old-bugs-the-one-book-ends.md)
+- 1040 [Checking an old citation](1040-checking-an-old-citation.md)
+- 1050 [What a new sealer costs](1050-what-a-new-sealer-costs.md)
+- 1051 [Known sealers](1051-known-sealers.md)
+- 1052 [Seals in a block](1052-seals-in-a-block.md)
+- 1053 [Checks when the block calls for them, and sealers met ahead](1053-checks-when-the-block-calls.md)
+- 1060 [Where a round goes](1060-where-a-round-goes.md)
+- 1061 [Vote first](1061-vote-first.md)
+- 1062 [Certificates wait for their words](1062-certificates-wait-for-words.md)
+- 1063 [Previews](1063-previews.md)
+- 1064 [A slow member](1064-a-slow-member.md)
+- 1080 [1080. Links that lose packets](1080-links-that-lose-packets.md)
+- 1090 [How the page's core reaches a user with no WebAssembly toolchain](1090-one-core-for-the-page.md)
+- 1091 [Brokers by URL, and a key that lies elsewhere](1091-brokers-by-url.md)
+- 1092 [The client's speed in WebAssembly](1092-speed-in-webassembly.md)
+- 1100 [Forty machines on the standard load](1100-forty-machines-on-the-standard-load.md)
 - 1101 [A second reading of the cutover](1101-a-second-reading-of-the-cutover.md)
+- 1110 [What the hub pays for](1110-what-the-hub-pays-for.md)
+- 1111 [The hub's cache misses, and its salts](1111-misses-and-salts.md)
+- 1112 [The second copy waits](1112-the-second-copy-waits.md)

@@ -564,8 +564,11 @@ fn verify_finds_offline_that_a_proof_leaves_out_a_last_claim() {
     let dev = Dev::start();
     let offer = dev.id("alice", "sell BTC/EUR 1 60000");
     dev.text("bob", &format!("take {offer} 0.4"));
+    // The next claim's whole commit is left out below, so reads keep the fill and the end out.
+    dev.text("alice", "balances");
     // This claim has a place and trades nothing, since its other leg fails.
     dev.fails("bob", "sweep buy_BTC/EUR_0.1_60000 buy_GOLD/EUR_5_2000", "refused");
+    dev.text("alice", "balances");
     dev.text("alice", &format!("cancel {offer}"));
     let is_last = |record: &Record| matches!(record, Record::Claimed(Claimed { place: 2, .. }));
     for (file, option) in [("own", ""), ("public", " --public")] {
