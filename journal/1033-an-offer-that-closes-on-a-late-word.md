@@ -33,3 +33,15 @@ D8 did not say that the offer is back meanwhile. That stood only in the formats'
 ## The forged records
 
 `an_offer_that_a_self_trade_passed_is_owed_until_the_senders_late_word_and_no_longer` in `books.rs` has the true story, and four that are caught: the offer is passed before the word, after a word for another offer, or after a word for one that was never set aside, and it is picked after the word.
+
+## A second correction: lots that came back in an outage
+
+One of four further runs of seed 1 broke "no offer is passed" in another way. **This too is for a second reader.**
+
+A bid at 1005, escrowed at 5.2 s, reached its book at 18.1 s, before the keeper had noticed an outage. Its fill failed, the book went down, and its lots came back. A bid at 1000, escrowed at 14.7 s, then came to rest. At the healing the first bid took an ask at 1000 that had rested since 3.0 s. The checker wanted the second to go first, since it dates an order that rested while the book was up by that moment.
+
+The first bid had the better price, the earlier escrow and the earlier arrival. D16 has two rules. Where lots come back, "the newer of the best bid and ask takes the older". Dates order only those "that came to rest while the book was down", and neither the taker nor the ask had. The model went by dates if just the rival had rested then. It now does so if the taker or its maker did. An older and better rival is ahead in either case, as before.
+
+`lots_that_came_back_in_an_outage_go_to_the_best_bid_from_before_it` has the true story, and two that are caught: the rival has the better price, or the ask rested while the book was down.
+
+D16 does not say how an order that rested while the book was up ranks against one that rested while it was down. The book, and the checker, date the first by its arrival. So by our reading of `uncrossing.rs`, that bid would have come behind the second for an ask that had rested in the outage. No run was seen to do so.

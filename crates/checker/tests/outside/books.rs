@@ -291,6 +291,30 @@ fn orders_of_an_outage_that_cross_out_of_the_order_of_their_dates_are_caught() {
 }
 
 #[test]
+fn lots_that_came_back_in_an_outage_go_to_the_best_bid_from_before_it() {
+    // Bid 20's fill fails. Bid 30 then rests, with a date from before bid 20 reached the book.
+    let healed = |price, taken: Taken| {
+        let mut story = Story::new(0);
+        story.ask(10, 1, 100);
+        story.after(10);
+        let (late, date) = (|order, date| Placing { date, ..order }, story.now() - 5);
+        let fill = story.run(placing(20, Buy, 1, 102, Gtc), &[(10, 1, 100)]).unwrap();
+        story.make(Move::Down(Reason::GroupUnreachable));
+        story.make(Move::FillEnded(fill));
+        story.run(late(placing(30, Buy, 1, price, Gtc), date), &[]);
+        if taken.0 == 40 {
+            story.run(late(placing(40, Sell, 1, 99, Gtc), date - 1), &[]);
+        }
+        story.make(Move::Up);
+        story.bind(20, &[taken]);
+        story.verdict("no offer is passed")
+    };
+    assert_eq!(healed(101, (10, 1, 100)), "");
+    is_caught(healed(103, (10, 1, 100)), "ahead of");
+    is_caught(healed(101, (40, 1, 99)), "ahead of");
+}
+
+#[test]
 fn a_self_trade_that_ends_an_offer_or_hides_it_within_the_delay_is_caught() {
     let passed = || {
         let mut story = three_asks(50);

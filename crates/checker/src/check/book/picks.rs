@@ -83,12 +83,12 @@ fn judge_uncrossing(book: &Book, id: Id, picks: &[Pick], tally: &mut Tally) {
     let Some(taker) = taker else { return };
     judge_picks(book, want_of(taker), false, picks, tally);
     if let Some(maker) = picks.first().and_then(|it| book.offer(it.maker)) {
+        // Two that both rested while the book was up cross as lots that have come back, and so by price.
+        let is_by_dates = book.came_up == at.height && (taker.rested_down || maker.rested_down);
         let is_ahead = |it: &&Offer| {
             let (is_older, is_better) = (!taker.may_be_older(it), it.priority < taker.priority);
             match it.rested_down || taker.rested_down {
-                true => {
-                    is_older && (is_better || book.came_up == at.height && !it.may_be_older(maker))
-                }
+                true => is_older && (is_better || is_by_dates && !it.may_be_older(maker)),
                 false => is_better,
             }
         };
