@@ -91,9 +91,10 @@ export const together = (/** @type {Child[]} */ ...children) => {
 
 /**
  * Shows a form until it is closed, or `submit` has succeeded. Says whether that has.
+ * The form can be closed while `submit` waits, so that must ask `isOpen` before it signs.
  * @param {string} title
  * @param {Child[] | ((close: () => void) => Child[])} parts
- * @param {{action?: string, submit?: () => unknown, isWide?: boolean}} [options]
+ * @param {{action?: string, submit?: (isOpen: () => boolean) => unknown, isWide?: boolean}} [options]
  * @returns {Promise<boolean>}
  */
 export function dialog(title, parts, { action, submit, isWide } = {}) {
@@ -109,7 +110,7 @@ export function dialog(title, parts, { action, submit, isWide } = {}) {
     if (!go || go.disabled) return;
     go.disabled = true;
     try {
-      await submit?.();
+      await submit?.(() => box.open);
       box.close("done");
     } catch (error) {
       problem.textContent = sentence(error);

@@ -27,12 +27,12 @@ function pay({ client }, { symbol: asset }, free, isToIssuer) {
   const amount = field("Amount", { inputMode: "decimal", required: true }, button("Max", () => (amount.input.value = free() ?? ""), "link"));
   const [to, memo] = [field("To account", { required: true }), field("Reference", {})];
   const note = isToIssuer ? `It goes to ${asset}'s issuer, who pays it out. Give the reference that the issuer has told you to.` : "A transfer cannot be undone.";
-  const submit = async () => {
+  const submit = async (/** @type {() => boolean} */ isOpen) => {
     const payment = { asset, amount: typed(amount.input), memo: memo.input.value.trim() || undefined };
     const payee = to.input.value.trim();
     const title = `${isToIssuer ? "Withdraw" : "Send"} ${figure(payment.amount)} ${asset}`;
     const terms = [fact("To", isToIssuer ? "The issuer" : el("code", "", payee)), fact("Reference", payment.memo ?? "None")];
-    if (!(await dialog(`${title}?`, terms, { action: "Confirm" })) || !(await isNoRepeat(client))) throw new Error("nothing was sent");
+    if (!(await dialog(`${title}?`, terms, { action: "Confirm" })) || !(await isNoRepeat(client)) || !isOpen()) throw new Error("nothing was sent");
     /** @type {unknown} */
     let failure;
     const act = () => (isToIssuer ? client.withdraw(payment) : client.transfer({ ...payment, to: payee })).catch((error) => Promise.reject((failure = error)));

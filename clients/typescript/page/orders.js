@@ -19,7 +19,7 @@ function edit({ client }, order) {
   const price = field("Price", { value: order.price, inputMode: "decimal" });
   const amount = field("Amount", { value: order.amount, inputMode: "decimal" });
   const note = "The amount includes what has filled. A smaller amount keeps the order's place in the queue, and any other change does not.";
-  const submit = async () => {
+  const submit = async (/** @type {() => boolean} */ isOpen) => {
     const { id, market, side } = order;
     const asked = { market, side, price: typed(price.input), amount: typed(amount.input), timeInForce: order.timeInForce ?? undefined };
     const [movesPrice, growth] = [roughly(asked.price) !== roughly(order.price), roughly(asked.amount) - roughly(order.amount)];
@@ -29,7 +29,7 @@ function edit({ client }, order) {
       return void report(client, { title: `Reduce ${nameOf(order)}`, act, describe: describeCancel, isRepeatable: true });
     }
     const preview = await client.previewOrder({ order: asked });
-    if (!(await isMeant(client, asked, preview))) throw new Error("nothing was sent");
+    if (!isOpen() || !(await isMeant(client, asked, preview)) || !isOpen()) throw new Error("nothing was sent");
     const act = () => client.editOrder({ id, price: asked.price, amount: growth === 0 ? undefined : asked.amount });
     report(client, { title: `Change to ${nameOf({ ...order, price: preview.price, amount: preview.amount })}`, act, describe: describeOrder });
   };

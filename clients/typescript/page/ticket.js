@@ -50,6 +50,8 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
   let isSending = false;
   /** @type {OrderBook | undefined} */
   let book;
+  /** @type {{asked: NewOrder, preview?: Preview} | undefined} */
+  let shown;
 
   /** @returns {NewOrder} */
   const order = (size = typed(amount)) => ({
@@ -59,6 +61,8 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
     ...(isByCost() ? { cost: size } : { amount: size }),
     ...(isMarket() ? { slippage: Number(control("slippage").value) } : { price: typed(price), timeInForce: /** @type {TimeInForce} */ (control("lasting").value) }),
   });
+
+  const isAsTyped = (/** @type {NewOrder} */ asked) => JSON.stringify(asked) === JSON.stringify(order());
 
   /** @type {(asked: NewOrder, preview: Preview) => Child[]} */
   const describe = (asked, it) => {
@@ -84,9 +88,14 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
       const asked = order();
       if (!typed(amount) || asked.price === "") return { asked, parts: [] };
       const failed = (/** @type {unknown} */ error) => [el("p", "bad", sentence(error))];
-      return { asked, parts: await client.previewOrder({ order: asked }).then((it) => describe(asked, it), failed) };
+      return client.previewOrder({ order: asked }).then(
+        (preview) => ({ asked, preview, parts: describe(asked, preview) }),
+        (error) => ({ asked, parts: failed(error) }),
+      );
     },
-    show: ({ asked, parts }) => JSON.stringify(asked) === JSON.stringify(order()) && fill(byId("preview"), ...parts),
+    show(/** @type {{asked: NewOrder, preview?: Preview, parts: Child[]}} */ read) {
+      if (isAsTyped(read.asked)) fill(byId("preview"), ...(shown = read).parts);
+    },
     failed() {},
     gapMs: 60,
   });
@@ -119,15 +128,21 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
   const send = async () => {
     const asked = order();
     if (!typed(amount) || asked.price === "") throw new Error(typed(amount) ? "give a price" : "give an amount");
-    const preview = await client.previewOrder({ order: asked }).catch(async (error) => {
+    const atMarket = isMarket();
+    const seen = atMarket && shown?.preview?.best && isAsTyped(shown.asked) ? shown.preview : undefined;
+    const latest = await client.previewOrder({ order: asked }).catch(async (error) => {
       if (error.code === "bad_request") throw error;
       throw new Error("the book is out of reach, so the price cannot be checked. Nothing was sent");
     });
-    if (isMarket() && preview.best === null) throw new Error("there is nothing to trade with");
+    if (atMarket && latest.best === null) throw new Error("there is nothing to trade with");
+    // A market order is signed with the worst price that was shown at the click, however the book has moved.
+    const preview = seen ?? latest;
+    /** @type {NewOrder} */
+    const signed = atMarket ? { market: asked.market, side: asked.side, fee: asked.fee, amount: preview.amount, price: preview.price, timeInForce: "ioc" } : asked;
     if (signal.aborted || !(await isMeant(client, asked, preview))) return;
     const size = asked.cost ? `${market.base} for ${figure(asked.cost)} ${market.quote}` : `${figure(preview.amount)} ${market.base}`;
-    const title = `${asked.side === "buy" ? "Buy" : "Sell"} ${size} at ${isMarket() ? "market" : `${figure(preview.price)} ${market.quote}`}`;
-    const wasSent = await report(client, { title, act: () => client.createOrder(asked), describe: describeOrder });
+    const title = `${asked.side === "buy" ? "Buy" : "Sell"} ${size} at ${atMarket ? "market" : `${figure(preview.price)} ${market.quote}`}`;
+    const wasSent = await report(client, { title, act: () => client.createOrder(signed), describe: describeOrder });
     if (wasSent && !signal.aborted && typed(amount) === (asked.cost ?? asked.amount)) amount.value = "";
   };
   form.onsubmit = async (event) => {

@@ -178,6 +178,42 @@ test("a market order keeps to its slippage and its cost, and its repeat trades n
   assert.deepEqual(pick(await taker.createOrder(buy("0.5")), "status", "filled"), ["cancelled", "0.098"]);
 });
 
+test("a market order's repeat is known in a list and at a price that it cannot pay, and another cost is no repeat", async (context) => {
+  const [maker, taker] = await traders(context, 2);
+  await maker.createOrders({ orders: [sell("0.1", "60000"), sell("0.1", "60100"), sell("0.002", "60200"), sell("1", "62000")] });
+  const ways = { list: (it) => taker.createOrders({ orders: [it] }), batch: (it) => taker.batch({ actions: [{ createOrder: it }] }) };
+  for (const [clientId, send] of Object.entries(ways)) {
+    const order = buy("0.1", undefined, { clientId });
+    const [[first], [again]] = [await send(order), await send(order)];
+    assert.deepEqual([again.error?.code, again.answer?.id, again.answer?.isRepeat], [undefined, first.answer.id, true]);
+    assert.equal((await send({ ...order, amount: "0.2" }))[0].error.code, "client_id_used");
+  }
+
+  const small = { market, side: "buy", cost: "61", clientId: "small" };
+  const spend = (cost, id) => net.run(`buy ${market} --spend ${cost} --client-id ${id} --key net/setup/bob.key`);
+  const first = await taker.createOrder(small);
+  spend("61", "small");
+  assert.equal(await taker.fetchBestPrice({ market, side: "buy" }), "62000");
+  assert.deepEqual(pick(await taker.createOrder(small), "id", "isRepeat"), [first.id, true]);
+  assert.equal((await ways.list(small))[0].answer.id, first.id);
+  assert.match(spend("61", "small"), /nothing ran now/);
+  await assert.rejects(taker.createOrder({ ...small, cost: "30000" }), { code: "client_id_used", id: first.id });
+  assert.throws(() => spend("30000", "small"), /client id/);
+
+  await assert.rejects(taker.createOrder({ ...small, clientId: "new" }), { code: "refused", mightRun: false, message: /smallest size/ });
+  assert.throws(() => spend("61", "new"), /smallest size/);
+  assert.equal((await taker.createOrder({ ...small, cost: "100", clientId: "new" })).filled, "0.001");
+  assert.deepEqual(await taker.unfinished(), []);
+});
+
+test("an account is shown with its checksum, so a slip in it is refused", async (context) => {
+  const [alice, bob] = await Promise.all(["alice", "bob"].map((name) => clientOf(context, net, net.secret(name))));
+  assert.ok(net.run("key show --key net/setup/bob.key").includes(bob.account));
+  const to = bob.account.replace(/[A-F]/, (letter) => letter.toLowerCase());
+  assert.notEqual(to, bob.account);
+  await assert.rejects(alice.transfer({ asset: "EUR", amount: "1", to }), { code: "bad_request" });
+});
+
 test("a granted key does what its grant says, until it is revoked", async (context) => {
   const [owner, bank] = await traders(context, 1);
   const [signer, viewer] = await Promise.all([0, 1].map(() => harbourline.signerOf(harbourline.newSecret())));

@@ -73,6 +73,7 @@ test("a key is made, backed up, locked, unlocked and removed, and is never store
   await press(page, "Deposit", "#funds tr:has-text('EUR')");
   await shows(page, "dialog", deposits.EUR);
   const account = await page.innerText("dialog code");
+  assert.match(account, /[A-F]/);
   await press(page, "Close", "dialog");
   net.run(`deposit EUR 250 ${account} --key net/setup/carol.key`);
   await shows(page, "#available", "250.00 EUR");
@@ -191,6 +192,45 @@ test("while a group is down the page says so, cancels elsewhere, and follows an 
   const end = await page.locator(".notice:is(.done, .failed)", { hasText: "Buy 0.020" }).innerText();
   assert.equal(await tradesOf(client), end.includes("Filled 0.020") ? 1 : 0, end);
   await shows(page, "#connection", "Live");
+});
+
+test("a market order keeps to the worst price that was shown, though the book moves during a question", async (context) => {
+  const alice = await quote(context);
+  const link = await relay(context, net.urls[1]);
+  const { page, client } = await customer(context, { brokers: [link.url] });
+  await place(page, "buy", "0.01", "60010");
+  await notice(page, "Filled 0.010");
+  link.cut.down = true;
+  await place(page, "buy", "0.02", "60010");
+  await until("it has run", async () => (await tradesOf(client)) === 2);
+  await page.reload();
+  link.mend();
+  await notice(page, "Filled 0.020");
+  await write(page, "buy", "0.05");
+  await shows(page, "#preview", /Worst price\s*60,610/);
+  await page.click("#submit");
+  await shows(page, "dialog", "Is this a new one?");
+  await alice.cancelAllOrders();
+  await alice.createOrder({ market, side: "sell", amount: "0.1", price: "90000" });
+  await shows(page, "#preview", /Worst price\s*90,900/);
+  await press(page, "Send it too", "dialog");
+  assert.match(await page.locator(".notice:not(.waiting)", { hasText: "at market" }).innerText(), /Nothing traded/);
+  assert.equal(await tradesOf(client), 2);
+});
+
+test("Back stops an edit that still waits for the book", async (context) => {
+  const { page, client } = await customer(context);
+  const { id } = await client.createOrder({ market: "GOLD/EUR", side: "buy", amount: "1", price: "1900" });
+  await press(page, "Edit", "#open");
+  await page.locator("dialog").getByLabel("Price").fill("1950");
+  const thaw = net.freeze(context, [10, 11]);
+  await press(page, "Change the order", "dialog");
+  await press(page, "Back", "dialog");
+  thaw();
+  await client.fetchOrderBook({ market: "GOLD/EUR" });
+  await assert.rejects(page.locator(".notice", { hasText: "Change to" }).waitFor({ timeout: 6000 }), { name: "TimeoutError" });
+  assert.deepEqual((await client.fetchOpenOrders()).orders.map((it) => it.id), [id]);
+  await client.cancelAllOrders();
 });
 
 test("on a phone everything fits, and an order is placed and cancelled", async (context) => {

@@ -109,7 +109,7 @@ pub async fn fetch_grants(cx: &Context, InAssets { assets }: InAssets) -> Result
             asset: cx.symbol(group),
             trade: it.rights.trade,
             name_offers: it.rights.name_offers,
-            fee: it.rights.fee.map(|fee| Fee { to: fee.to.to_string(), ppm: fee.ppm }),
+            fee: it.rights.fee.map(|fee| Fee { to: fee.to.checksummed(), ppm: fee.ppm }),
             withdraw: it.rights.withdraw,
             daily_limit: scale.format(it.rights.daily_limit),
             transferred: scale.format(it.transferred),

@@ -208,7 +208,7 @@ pub async fn fetch_network(cx: &Context, _: Nothing) -> Result<Network> {
         Asset {
             symbol: symbol.clone(),
             decimals: *decimals,
-            reserve: reserve.map(|it| it.to_string()),
+            reserve: reserve.map(|it| it.checksummed()),
         }
     };
     let market = |id| {
@@ -227,7 +227,7 @@ pub async fn fetch_network(cx: &Context, _: Nothing) -> Result<Network> {
         id: genesis.id().to_string(),
         name: genesis.name.clone(),
         is_test: genesis.test_network,
-        account: cx.account().ok().map(|it| it.to_string()),
+        account: cx.account().ok().map(|it| it.checksummed()),
         assets: genesis.groups().map(asset).collect(),
         markets: genesis.named_markets().into_iter().filter_map(market).collect(),
     })

@@ -8,10 +8,13 @@ use crate::shapes::Side;
 use crate::table::Stream;
 use crate::units::{Money, Units};
 use futures_util::{StreamExt, future::try_join_all, stream};
-use harbourline_client::pricing::{self, Quantity};
+use harbourline_client::pricing::{self, Quantity, Unpriced};
 use harbourline_client::{Error, Options};
 use harbourline_types::{self as types, Action, Fate, Level, Limit, Millis, Order, Reason, limits};
 use std::sync::Arc;
+
+/// The expiry of an order that only asks what holds its client id. Its refusal leaves that free.
+const LONG_EXPIRED: Option<Millis> = Some(1);
 
 words! {
     pub enum TimeInForce { Gtc, Ioc, Fok, PostOnly }
@@ -121,6 +124,8 @@ impl Context {
     }
 }
 
+type Told = Result<harbourline_client::Answer, Error>;
+
 impl NewOrder {
     fn options(&self) -> Result<Options> {
         let (quote, seal) = (self.quote == Some(true), self.seal == Some(true));
@@ -165,9 +170,18 @@ impl NewOrder {
         let order = match self.priced(cx, &units).await {
             // It may fit the steps of a successor.
             Err(failure) if failure.code == Code::BadRequest => {
-                match cx.look_up(&self.market, side).await {
-                    Ok(present) if present.id != units.id => self.priced(cx, &present).await?,
-                    _ => return Err(failure),
+                let priced = match cx.look_up(&self.market, side).await {
+                    Ok(present) if present.id != units.id => self.priced(cx, &present).await,
+                    _ => Err(failure),
+                };
+                match (priced, self.order(&units, None)) {
+                    // Its cost is too little at this price, but may not have been at a first try's.
+                    (Err(failure), Ok(unpriced))
+                        if failure.code == Code::BadRequest && self.may_only_ask() =>
+                    {
+                        Order { expires_at: LONG_EXPIRED, ..unpriced }
+                    }
+                    (priced, _) => priced?,
                 }
             }
             order => order?,
@@ -183,29 +197,39 @@ impl NewOrder {
         self.order(units, best)
     }
 
+    fn may_only_ask(&self) -> bool {
+        self.cost.is_some() && self.client_id.is_some() && self.expires_at != LONG_EXPIRED
+    }
+
+    /// What the ledger's `result` for one try means for this order.
+    pub async fn judge(&self, cx: &Context, signed: &Action, result: Told) -> Result<Told> {
+        let Action::Place(signed) = signed else { return Ok(result) };
+        let has_only_asked = self.may_only_ask() && signed.expires_at == LONG_EXPIRED;
+        match result {
+            Err(Error::Refused { reason: Reason::Expired, answer, .. }) if has_only_asked => {
+                Err(Code::Refused.because(Unpriced::TooLittle).about(answer.id, false))
+            }
+            Err(error @ Error::ClientIdUsed { .. }) if self.price.is_none() => {
+                let units = cx.units(signed.limit.market)?;
+                let cost = self.cost.as_ref().map(|it| units.quote.parse(it)).transpose()?;
+                let again = Order { expires_at: self.expires_at, ..signed.clone() };
+                let is_same =
+                    |it: &Order| pricing::is_same_market_order(it, &again, units.pair, cost);
+                Ok(Self::unless_repeat(cx, error, is_same).await)
+            }
+            result => Ok(result),
+        }
+    }
+
     /// A market order is priced anew at each try, so the ledger takes its repeat for another order.
-    async fn unless_repeat(
-        &self,
-        cx: &Context,
-        error: Error,
-    ) -> Result<harbourline_client::Answer, Error> {
+    async fn unless_repeat(cx: &Context, error: Error, is_same: impl Fn(&Order) -> bool) -> Told {
         let Error::ClientIdUsed { answer, .. } = &error else { return Err(error) };
         let types::Record::Duplicate(duplicate) = &answer.record else { return Err(error) };
-        let Some(Action::Place(again)) = answer.facts.signed.as_ref().map(|it| &it.action) else {
-            return Err(error);
-        };
-        if self.price.is_some() {
-            return Err(error);
-        }
         let (first, fate): (_, Fate) = (duplicate.first, duplicate.fate.clone());
         let first = cx.client.holding_duplicate(answer).first_answer(first, fate).await;
         let first = first.map_err(|_| Error::Unresolved(duplicate.first))?;
         match first.facts.signed.as_ref().map(|it| &it.action) {
-            Some(Action::Place(order))
-                if pricing::is_same_market_order(order, again, self.cost.is_some()) =>
-            {
-                Ok(first)
-            }
+            Some(Action::Place(order)) if is_same(order) => Ok(first),
             Some(_) => Err(error),
             None => Err(Error::Delayed { id: first.id, delay: harbourline_client::Delay::Pruned }),
         }
@@ -216,10 +240,8 @@ pub async fn create_order(cx: &Context, new: NewOrder) -> Result<Placed> {
     loop {
         let (action, options) = new.action(cx).await?;
         let market = action.limits().next().map(|it| it.market);
-        let result = match cx.client.act(cx.trader()?, action, options).await {
-            Err(error) => new.unless_repeat(cx, error).await,
-            answer => answer,
-        };
+        let result = cx.client.act(cx.trader()?, action.clone(), options).await;
+        let result = new.judge(cx, &action, result).await?;
         let may_have_moved = match &result {
             Err(Error::Refused { reason, .. }) => *reason == Reason::MarketDelisted,
             Ok(answer) => {
@@ -239,11 +261,12 @@ pub async fn create_order(cx: &Context, new: NewOrder) -> Result<Placed> {
 
 pub async fn create_orders(cx: &Context, NewOrders { orders }: NewOrders) -> Result<Vec<Outcome>> {
     let actions = try_join_all(orders.iter().map(|it| it.action(cx))).await?;
-    crate::trading::send_all(cx, actions).await
+    crate::trading::send_all(cx, actions, orders.iter().map(Some).collect()).await
 }
 
 pub async fn start_order(cx: &Context, new: NewOrder) -> Result<Stream<Progress>> {
     let (action, trader) = (new.action(cx).await?, cx.trader()?.clone());
+    let signed = action.0.clone();
     let sent = cx.client.send(&trader, vec![action]).await?.pop().ok_or(Error::Closed)??;
     let (cx, first) = (cx.clone(), Progress::Sent { id: sent.id.to_string() });
     let rest = async move {
@@ -252,10 +275,7 @@ pub async fn start_order(cx: &Context, new: NewOrder) -> Result<Stream<Progress>
             .and_then(|it| cx.receipt(&it).ok())
             .map(|receipt| Ok(Progress::Saved { receipt }));
         let answered = async move {
-            let result = match sent.answer().await {
-                Err(error) => new.unless_repeat(&cx, error).await,
-                answer => answer,
-            };
+            let result = new.judge(&cx, &signed, sent.answer().await).await?;
             match cx.show(result).await? {
                 Answer::Placed(order) => Ok(Progress::Answered { order }),
                 _ => Err(Error::Nonsense.into()),

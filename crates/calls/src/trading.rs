@@ -6,7 +6,7 @@ use crate::failure::{Code, Result, bad};
 use crate::placing::{Fee, NewOrder, fee_of};
 use crate::shapes::{ById, Side};
 use futures_util::future::{join_all, try_join_all};
-use harbourline_client::{self as client, Edit, Error, Options, Sent, SubmitError};
+use harbourline_client::{self as client, Edit, Error, Options, SubmitError};
 use harbourline_types::{Account, Action, ActionId, Millis, NamedOrder, Reason, SweepLeg};
 
 given! {
@@ -355,25 +355,44 @@ pub async fn batch(cx: &Context, Batch { actions }: Batch) -> Result<Vec<Outcome
             Step::Transfer(it) => it.action(cx).await,
         }
     });
-    send_all(cx, try_join_all(each).await?).await
+    let orders = actions.iter().map(|step| match step {
+        Step::CreateOrder(it) => Some(&**it),
+        _ => None,
+    });
+    send_all(cx, try_join_all(each).await?, orders.collect()).await
 }
 
-pub async fn send_all(cx: &Context, actions: Vec<Signable>) -> Result<Vec<Outcome>> {
-    let outcome = |sent: Result<Sent, SubmitError>| async move {
+/// `orders` has the terms of each action that is a new order.
+pub async fn send_all(
+    cx: &Context,
+    actions: Vec<Signable>,
+    orders: Vec<Option<&NewOrder>>,
+) -> Result<Vec<Outcome>> {
+    let orders: Vec<_> =
+        orders.into_iter().zip(&actions).map(|(new, it)| Some((new?, it.0.clone()))).collect();
+    let sent = cx.client.send(cx.trader()?, actions).await?;
+    let each = sent.into_iter().zip(orders).map(|(sent, order)| async move {
         let sent = match sent {
             Ok(sent) => sent,
             Err(error) => return Outcome::Error(error.into()),
         };
         let id = sent.id;
-        match cx.show(sent.answer().await).await {
+        let shown = async {
+            let result = sent.answer().await;
+            match &order {
+                Some((new, signed)) => cx.show(new.judge(cx, signed, result).await?).await,
+                None => cx.show(result).await,
+            }
+        };
+        match shown.await {
             Ok(answer) => Outcome::Answer(answer),
             Err(mut failure) => {
                 cx.weigh_for(id, &mut failure);
                 Outcome::Error(failure)
             }
         }
-    };
-    Ok(join_all(cx.client.send(cx.trader()?, actions).await?.into_iter().map(outcome)).await)
+    });
+    Ok(join_all(each).await)
 }
 
 pub async fn match_offers(cx: &Context, Cross { market, buy, sell }: Cross) -> Result<bool> {

@@ -102,7 +102,7 @@ impl Shared {
             cost: units.cost(value_of([trade])),
             fee: trade.fee.map(fee),
             time: trade.time.unwrap_or(time),
-            counterparty: trade.counterparty.owner.to_string(),
+            counterparty: trade.counterparty.owner.checksummed(),
             place: place.map(|it| it.to_string()),
         })
     }

@@ -68,10 +68,15 @@ impl MarketOrder {
 }
 
 /// Whether two tries of a market order could have come from one call, though the book has moved.
-pub fn is_same_market_order(first: &Order, again: &Order, is_by_cost: bool) -> bool {
-    let lots = if is_by_cost { first.limit.lots } else { again.limit.lots };
-    *first
-        == Order { limit: Limit { price: first.limit.price, lots, ..again.limit }, ..again.clone() }
+/// A buy by `cost` was sized for its limit, unless it found no asks.
+pub fn is_same_market_order(first: &Order, again: &Order, pair: Pair, cost: Option<Atoms>) -> bool {
+    let price = first.limit.price;
+    let lots = match cost {
+        None => again.limit.lots,
+        Some(_) if (price, first.limit.lots) == (1, 1) => 1,
+        Some(cost) => most_lots(pair, (Side::Buy, price), again.fee, cost),
+    };
+    *first == Order { limit: Limit { price, lots, ..again.limit }, ..again.clone() }
 }
 
 /// What an order locks, in the asset that it gives (O2).

@@ -8,7 +8,7 @@ use super::report::Report;
 use super::show;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Args, ValueEnum};
-use harbourline_client::pricing::{self, MarketOrder, Quantity};
+use harbourline_client::pricing::{self, MarketOrder, Quantity, Unpriced};
 use harbourline_client::{Answer, Client, Delay, Edit, Effect, Error, Options, admitting_group};
 use harbourline_console::eprintln;
 use harbourline_types::{
@@ -291,14 +291,22 @@ impl Place {
             slippage: self.slippage.unwrap_or(pricing::SLIPPAGE),
             fee,
         };
-        let limit = terms.limit(pair, prices::best(client, market, side).await?)?;
-        let order = Order { fee, ..Order::new(limit, tif) };
+        let order = |limit| Order { fee, ..Order::new(limit, tif) };
+        let unpriced = order(terms.limit(pair, None)?);
+        let cost = if let Quantity::Cost(cost) = quantity { Some(cost) } else { None };
         // A first try was priced by the book as it then stood.
         let rebuild = |first: &Action| {
-            let is_same = |it| pricing::is_same_market_order(it, &order, self.spend.is_some());
+            let is_same = |it| pricing::is_same_market_order(it, &unpriced, pair, cost);
             matches!(first, Action::Place(it) if is_same(it)).then(|| first.clone())
         };
-        let intent = Intent::Sign(Action::Place(order.clone()), Some(&rebuild));
+        let intent = match terms.limit(pair, prices::best(client, market, side).await?) {
+            Err(error @ Unpriced::TooLittle) => Intent::Recall {
+                groups: [pair.paying_group(side)].into(),
+                rebuild: &rebuild,
+                error: error.into(),
+            },
+            limit => Intent::Sign(Action::Place(order(limit?)), Some(&rebuild)),
+        };
         self.acting.carry_out(client, intent, Options::default()).await
     }
 
