@@ -45,3 +45,28 @@ The first bid had the better price, the earlier escrow and the earlier arrival. 
 `lots_that_came_back_in_an_outage_go_to_the_best_bid_from_before_it` has the true story, and two that are caught: the rival has the better price, or the ask rested while the book was down.
 
 D16 does not say how an order that rested while the book was up ranks against one that rested while it was down. The book, and the checker, date the first by its arrival. So by our reading of `uncrossing.rs`, that bid would have come behind the second for an ask that had rested in the outage. No run was seen to do so.
+
+## What six networks side by side showed
+
+The suite's seeds 1, 4 and 6 ran as they are, with 60 to 200 runnable threads on 32 cores.
+
+### A fault of the book
+
+At a healing an ask at 999, whose fill had failed, took a bid ahead of an ask at 998 that was also the earlier by its date. The better ask had rested in the outage, so it was parked. That left two orders which had both rested while the book was up, and those crossed at once, past it. The checker was right.
+
+Such a cross now waits for the earlier orders that are parked, in the book, its naive twin and the audit. `lots_that_came_back_do_not_pass_a_better_and_earlier_order_of_an_outage` has the story.
+
+### Two more corrections, for a second reader
+
+| Check | The record | The rule | The model now |
+|---|---|---|---|
+| waits have causes | With a deadline of 1.8 s, a take waited until a sweep's pick was 2.15 s old. The model allowed 2.05 s. | D15's 2.25 s outlasts the deadline of a sweep's other groups (F8), which is half way to the appeal. By default that is the deadline and 250 ms, which the model had taken for the rule. | The later of the two. "Sweeps hide nothing" demands that longer wait too. |
+| best offer first | An ioc took 4 of a bid's 5 lots and went on at the same price. A sweep had picked the fifth, and failed before its grant. | D15: it waits only for a better price or more lots. | An offer that had no lot unpicked when the order ran was not free. |
+| best offer first | An ioc picked all its size, its fill aborted, and it was answered with `group_unreachable`. | D16 | It came up short only if it picked less than it was signed for. |
+
+"Best offer first" read only an offer's claims, which show no pick that fails before its grant. It now asks the keeper's commits too, where a record has them. Its forged records in `claims.rs` are still caught. The wait has new ones on both sides, in `a_wait_for_a_sweep_ends_half_way_from_the_deadline_to_the_appeal`.
+
+## Still open
+
+- **A sweep is told `offer_gone` of a bid that has yet to reach the book.** The bid had been answered by its receipt 7.9 s before, as an outage of its keeper began. At the healing the sweep ran one commit ahead of it. A take asks the sender in that case (D5), and a sweep does not (`Book::why_short`). It breaks "one rival wins", and the checker is right.
+- **A member aborted**, once, in seed 1. It stopped answering about 2 s after an outage that had halved its group. Our script had deleted its log.

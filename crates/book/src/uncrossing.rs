@@ -38,9 +38,17 @@ impl Book {
         self.orders.first_parked().filter(|_| self.state.down.is_none())
     }
 
+    /// Two that rested while the book was up need no parking, but must not pass an earlier order that is parked.
+    fn is_behind_parked(&self, (later, earlier): (Slot, Slot)) -> bool {
+        let (later, earlier) = (&self.orders[later], &self.orders[earlier]);
+        !(later.was_parked || later.is_late || earlier.is_late)
+            && self.first_parked().is_some_and(|first| self.orders[first].turn() < later.turn())
+    }
+
     pub(crate) fn uncross(&mut self) {
         self.state.looks += 1;
-        let Some((later, earlier)) = self.crossing() else {
+        let Some((later, earlier)) = self.crossing().filter(|it| !self.is_behind_parked(*it))
+        else {
             let slot = self.first_parked().expect("there is something to uncross");
             if !self.close_if_dead(slot) {
                 self.emit(Event::Uncrosses);

@@ -73,7 +73,7 @@ formats! {
     pub struct Member { pub firm: String, pub key: Key, pub address: String }
     pub struct Market { pub name: String, pub base: u16, pub quote: u16, pub lot: u64, pub tick: u64 }
     pub struct Timings {
-        admit_window_ms: u64, pub fate_retention_ms: u64, pub fill_deadline_ms: u64, appeal_after_ms: u64,
+        admit_window_ms: u64, pub fate_retention_ms: u64, pub fill_deadline_ms: u64, pub appeal_after_ms: u64,
         pub claim_wait_ms: u64, pub retry_for_ms: u64, depth_interval_ms: u64,
         #[serde(default)] pub handover_gap_ms: Option<u64>,
     }

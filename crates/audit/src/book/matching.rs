@@ -291,7 +291,7 @@ impl Matching {
 
     /// Takes a step that makes no pick, if the next is such a one.
     pub fn uncross(&mut self) {
-        let Some([later, earlier]) = self.cross() else { return self.offers.unpark() };
+        let Some([later, earlier]) = self.due_cross() else { return self.offers.unpark() };
         if must_park(&later, &earlier) {
             self.offers.park(&later);
         } else if later.order.tif == TimeInForce::PostOnly {
@@ -303,11 +303,18 @@ impl Matching {
         }
     }
 
+    /// A cross that needs no parking still waits for the earlier orders that are parked.
+    fn due_cross(&self) -> Option<[Offer; 2]> {
+        self.cross().filter(|[later, earlier]| {
+            later.was_parked || must_park(later, earlier) || !self.offers.has_parked_before(later)
+        })
+    }
+
     /// Makes the next pick, and gives its taker and its maker with it.
     pub fn pick(&mut self) -> Option<([Offer; 2], Pick)> {
         let [taker, maker] = match self.taker {
             Some(taker) => [taker, *self.offers.within(&taker).next()?],
-            None => self.cross().filter(|[later, earlier]| {
+            None => self.due_cross().filter(|[later, earlier]| {
                 let may_take =
                     !must_park(later, earlier) && later.order.tif != TimeInForce::PostOnly;
                 self.down.is_none() && may_take && !later.is_owners(earlier)

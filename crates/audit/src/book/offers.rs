@@ -203,6 +203,10 @@ impl Offers {
         self.change(&offer.id(), |offer| (offer.was_parked, offer.is_parked) = (true, true));
     }
 
+    pub fn has_parked_before(&self, offer: &Offer) -> bool {
+        self.parked.keys().next().is_some_and(|first| *first < (offer.since, offer.rank))
+    }
+
     pub fn has_parked(&self) -> bool {
         !self.parked.is_empty()
     }

@@ -479,7 +479,13 @@ impl Naive {
     }
 
     fn uncross(&mut self) {
-        let Some((Offer { order: taker, is_late, was_parked, .. }, older)) = self.cross() else {
+        let is_due = |(newer, older): &(Offer, Offer)| {
+            let turn = |it: &Offer| (it.since, self.find(it.order.party.order));
+            let is_behind = self.offers.iter().any(|it| it.is_parked && turn(it) < turn(newer));
+            newer.was_parked || newer.is_late || older.is_late || !is_behind
+        };
+        let cross = self.cross().filter(is_due);
+        let Some((Offer { order: taker, is_late, was_parked, .. }, older)) = cross else {
             let parked = self.offers.iter_mut().filter(|offer| offer.is_parked);
             return parked.min_by_key(|offer| offer.since).expect("it has no cause").is_parked =
                 false;

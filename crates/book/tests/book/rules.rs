@@ -358,3 +358,20 @@ fn orders_that_crossed_while_the_book_was_down_trade_as_they_would_have_at_their
         assert_eq!(trades(&events), expected);
     });
 }
+
+#[test]
+fn lots_that_came_back_do_not_pass_a_better_and_earlier_order_of_an_outage() {
+    let mut rig = book_of(&[order(1, 1, (Buy, 100, 1))]);
+    rig.now = 50;
+    let events = rig.place(order(2, 2, (Sell, 100, 1)));
+    let picks = events.into_iter().find_map(|event| match event {
+        harbourline_book::Event::Picked(picks) => Some(picks),
+        _ => None,
+    });
+    rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
+    rig.call(|book, now| book.picks_ended(picks.as_ref().unwrap(), &[], now));
+    let better = Placing { date: 40, ..order(3, 3, (Sell, 99, 1)) };
+    rig.place(better);
+    let expected = trades(&book_of(&[order(1, 1, (Buy, 100, 1))]).place(better));
+    assert_eq!(trades(&rig.call(|book, now| book.set_down(None, now))), expected);
+}

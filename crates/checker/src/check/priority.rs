@@ -3,15 +3,16 @@
 //! This needs only what brokers serve to traders, so it also holds beside a replay. [`super::book`] judges every pick, from
 //! whole commits. An offer's claims show what was reserved, but not what came back, or what a waiting edit held. So it
 //! counts as free only if it would be with nothing given back, and an order that was sent later still got some of it.
+//! Nor do they show a pick whose fill failed before its grant. Where the keeper's commits are known, those tell.
 
-use super::book::rank;
+use super::book::{Happening, follow, lots_of, rank};
 use super::view::{Act, Payment, View};
 use super::{Tally, require};
 use crate::evidence::Certified;
 use crate::log::Call;
 use crate::request::Extra;
 use crate::wire::{Action, Claim, FillId, Id, Limit, Order, Record, Ref, Side, Tif};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An offer whose claims are known.
 struct Rung<'a> {
@@ -104,9 +105,35 @@ fn books<'a>(view: &'a View) -> BTreeMap<(u64, Side), Vec<Rung<'a>>> {
     books
 }
 
+/// What the keepers' commits show of the moment at which each order ran.
+#[derive(Default)]
+struct Picked {
+    /// Each order, with the offers that had no lot left unpicked once it had run (D4).
+    offers: BTreeSet<(Id, Id)>,
+    /// The lots that each order picked, whether or not they settled.
+    lots: BTreeMap<Id, u64>,
+}
+
+impl Picked {
+    fn of(view: &View) -> Self {
+        let mut picked = Self::default();
+        follow(view, |book, happening| {
+            let Happening::Runs(waiter, picks) = *happening else { return };
+            let [want] = book.wants(waiter.entry)[..] else { return };
+            let spent = book.within(want).filter(|it| it.free() <= lots_of(picks, Some(it.id())));
+            picked.offers.extend(spent.map(|it| (want.id, it.id())));
+            *picked.lots.entry(want.id).or_default() += lots_of(picks, None);
+        });
+        picked
+    }
+}
+
 /// No order passes a better offer that is free, and no ioc comes up short of one within its limit.
 pub fn best_first(view: &View, tally: &mut Tally) {
-    let books = books(view);
+    let (books, picked) = (books(view), Picked::of(view));
+    let was_free = |rung: &Rung, id, act| {
+        rung.was_free_for(view, id, act) && !picked.offers.contains(&(id, rung.id))
+    };
     for book in books.values() {
         for (place, taken) in book.iter().enumerate() {
             for (fill, leg, id, act) in taken.takers(view) {
@@ -117,7 +144,7 @@ pub fn best_first(view: &View, tally: &mut Tally) {
                 if !by_book || !act.trades.iter().any(|it| is_taker(it) && is_on_arrival(it)) {
                     continue;
                 }
-                let is_free = |rung: &&Rung| rung.was_free_for(view, id, act);
+                let is_free = |rung: &&Rung| was_free(rung, id, act);
                 let mut ahead = book[..place].iter().filter(|it| it.is_ahead_of(taken));
                 let passed = ahead.find(is_free).map(|rung| rung.id);
                 // It counts only if the order had a choice.
@@ -135,14 +162,14 @@ pub fn best_first(view: &View, tally: &mut Tally) {
     for (id, act) in &view.acts {
         let Action::Place(Order { limit, tif: Tif::Ioc, .. }) = act.action else { continue };
         let Some((_, answer)) = act.answers(*id).next() else { continue };
-        let is_short = |filled| Some(filled) < act.size();
+        let is_short = |filled| Some(filled).max(picked.lots.get(id).copied()) < act.size();
         if !matches!(answer.record, Record::Completed { filled, .. } if is_short(filled)) {
             continue;
         }
         let side = limit.side.opposite();
         let book = books.get(&(limit.market, side)).into_iter().flatten();
         let mut within = book.take_while(|rung| rung.priority().0 <= rank(side, limit.price));
-        if let Some(left) = within.find(|rung| rung.was_free_for(view, *id, act)) {
+        if let Some(left) = within.find(|rung| was_free(rung, *id, act)) {
             require!(tally, false, "{id:?} came up short, and left {:?}", left.id);
         }
     }

@@ -370,3 +370,26 @@ fn an_offer_that_a_self_trade_passed_is_owed_until_the_senders_late_word_and_no_
     assert_eq!(verdict(back(), (10, 2, 100), "picks are on offer"), "");
     is_caught(verdict(displacing(back(), 10), (10, 2, 100), "picks are on offer"), "not on offer");
 }
+
+#[test]
+fn a_wait_for_a_sweep_ends_half_way_from_the_deadline_to_the_appeal() {
+    let waiting = |ms, check| {
+        let mut story = Story::new(0);
+        story.set_deadline(1800);
+        story.ask(10, 1, 100);
+        let tie = story.enter(Sell, sweep(20, 1, 100, 0));
+        story.tie(tie, &[(10, 1, 100)]);
+        let ticket = story.enter(Buy, place(placing(30, Buy, 1, 100, Ioc)));
+        story.make(Move::Waits { ticket, holds: true });
+        story.after(2100);
+        for _ in (2100..ms).step_by(50) {
+            story.after(50);
+        }
+        story.make(Move::Released(ticket));
+        story.verdict(check)
+    };
+    assert_eq!(waiting(2150, "waits have causes"), "");
+    assert_eq!(waiting(2150, "sweeps hide nothing"), "");
+    is_caught(waiting(2250, "waits have causes"), "for nothing");
+    is_caught(waiting(2100, "sweeps hide nothing"), "did not wait");
+}

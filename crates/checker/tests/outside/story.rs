@@ -83,6 +83,10 @@ impl Story {
         story
     }
 
+    pub fn set_deadline(&mut self, ms: u64) {
+        self.genesis.timings.fill_deadline_ms = ms;
+    }
+
     fn group(&self, side: Side) -> u16 {
         self.genesis.payer(0, side)
     }

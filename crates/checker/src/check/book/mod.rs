@@ -14,9 +14,9 @@ pub mod waits;
 use super::view::View;
 use crate::entries::{Entry, Move, Pick, Ticket};
 use crate::wire::{FillId, Id, Limit, Ref, Side};
-pub use state::{Book, Waiter, Want};
+pub use state::{Book, Waiter, Want, lots_of};
 
-/// How long an order waits for lots that a sweep has picked, beyond a fill's deadline (D15).
+/// The least that an order waits for lots that a sweep has picked, beyond a fill's deadline (D15).
 const TIE_SLACK_MS: u64 = 250;
 
 /// When something happened to a book. `step` counts its moves.
@@ -49,8 +49,11 @@ pub fn crosses(one: Limit, other: Limit) -> bool {
         && rank(one.side, one.price) <= rank(one.side, other.price)
 }
 
+/// It outlasts the deadline of a sweep's other groups, which is half way to the appeal (F8).
 pub fn longest_tie(view: &View) -> u64 {
-    view.genesis.timings.fill_deadline_ms + TIE_SLACK_MS
+    let timings = &view.genesis.timings;
+    let half_way = timings.fill_deadline_ms.midpoint(timings.appeal_after_ms);
+    half_way.max(timings.fill_deadline_ms + TIE_SLACK_MS)
 }
 
 /// Shows `judge` each happening of each book, with the book as it was just before.
