@@ -52,7 +52,7 @@ The suite's seeds 1, 4 and 6 ran as they are, with 60 to 200 runnable threads on
 
 ### A fault of the book
 
-At a healing an ask at 999, whose fill had failed, took a bid ahead of an ask at 998 that was also the earlier by its date. The better ask had rested in the outage, so it was parked. That left two orders which had both rested while the book was up, and those crossed at once, past it. The checker was right.
+At a healing an ask at 999, whose fill had failed, took a bid ahead of an ask at 998 that was also the earlier by its date. The better ask had rested in the outage, so it was parked. That left two orders which had both rested while the book was up, and those crossed at once, past it. The checker was right. The CI saw the same between two bids.
 
 Such a cross now waits for the earlier orders that are parked, in the book, its naive twin and the audit. `lots_that_came_back_do_not_pass_a_better_and_earlier_order_of_an_outage` has the story.
 
