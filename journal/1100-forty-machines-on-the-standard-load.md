@@ -134,3 +134,27 @@ Then one machine of the busiest group turned slow. Its host took up to 0.9 of a 
 The other two members' machines were not full meanwhile. So one slow machine of three still sets the network's capacity, and an overload feeds itself.
 
 Those three last runs also failed their audits, over [honest books](bugs/audit-fails-honest-books.md) that had been down. Every other audit passed.
+
+## Set F: busy hosts
+
+Its hosts took 0.23 to 0.37 of a core on average, and up to 1. The machines were used as they came.
+
+| Actions a second | Seed | Baseline | `957b7f96` | `fce0bc59` | `95f0b2e2` |
+|---|---|---|---|---|---|
+| 40,000 | 7201 | 3,289 / 17,039 (41%) | 1,665 / 8,962 (4%) | 2,089 / 15,450 (16%) | 999 / 5,767 (0.7%) |
+| 40,000 | 7202 | 2,994 / 21,660 (41%) | | 1,907 / 15,630 (23%) | |
+| 40,000 | 7203 | Void | | 1,866 / 15,860 (17%) | |
+| 20,000 | 7204 | 2,593 / 15,483 (23%) | | | 584 / 1,686 |
+| 20,000 | 7205 | 2,753 / 15,483 (19%) | | | 657 / 2,005 |
+| 20,000 | 7206 | 2,879 / 15,565 (26%) | | | 839 / 6,554 (0.3%) |
+
+The void run's folder was deleted under it by mistake. The three runs of `fce0bc59` failed their audits as in set E. `95f0b2e2` has that fix and no change for speed, and its audits passed, overloaded or not. Whether the fix or a quieter moment made it the quicker is not known.
+
+## What stands in the way
+
+1. **A slow member.** At 20,000 a second, half a core taken from one member of the busiest group tripled the p99. Its mates wait for it while the spare rests. [The rules that were tried](1064-a-slow-member.md) won on one machine and not here.
+2. **An overload feeds itself.** Once replies are late, books go down, streams are ordered twice and clients send again. In a run that tips, the busiest members compute less than in one that holds: 0.52 to 0.68 of a core, against 0.66 to 0.76. And a taker that is turned away learns so only after 15 s, which is then the p99.
+3. **The busiest members' work.** It fell by 7%, and [all that is left to trim](1110-what-the-hub-pays-for.md) would give about a quarter. Twice the peak needs that asset split.
+4. **Seven hops.** With no load the median is 430 ms, so a p99 of 400 also needs fewer hops.
+
+Not run here: one room, twice the peak, ten minutes, a surge, and eight cores for the busiest group.
