@@ -150,6 +150,17 @@ Its hosts took 0.23 to 0.37 of a core on average, and up to 1. The machines were
 
 The void run's folder was deleted under it by mistake. The three runs of `fce0bc59` failed their audits as in set E. `95f0b2e2` has that fix and no change for speed, and its audits passed, overloaded or not. Whether the fix or a quieter moment made it the quicker is not known.
 
+## Set G: loss, as links now meet it
+
+`95f0b2e2` at 15,000 a second, with packets of 1,500 bytes and seed 7301. Some of these machines had no AVX-512. Nobody was refused.
+
+| Loss each way | None | 0.1% | 1% |
+|---|---|---|---|
+| Taker | 696 / 1,210 | 753 / 1,294 | 649 / 1,096 |
+| All peers' cores | 16.4 | 17.7 | 17.7 |
+
+So one run of each shows no cost in waits beyond the noise.
+
 ## What stands in the way
 
 1. **A slow member.** At 20,000 a second, half a core taken from one member of the busiest group tripled the p99. Its mates wait for it while the spare rests. [The rules that were tried](1064-a-slow-member.md) won on one machine and not here.
