@@ -8,6 +8,7 @@ Most had never run on it. These are all the tests outside the ledger's own that 
 | `trading::verify_finds_offline_that_a_proof_leaves_out_a_last_claim` | It needed a claim that trades nothing, and used the owner's own take. That has no `Claimed` now. | A sweep whose other leg fails. The assertions are the same. |
 | `verify`'s `omissions::a_proof_cannot_leave_out_a_claim_*` | It needed refused takes, which have no `Claimed` now. | Sweeps whose other leg fails. An offer that has filled can have no later claim, so that form of format 6's proofs has lost its test. |
 | `verify`'s `disputes::a_claim_that_is_served_*` | It forged places 5 and 6, after four claims. There are now three. | It counts the places. |
+| `replay_views::the_stages_of_a_takers_wait_*` | It wanted three hops for a sealed order, whose claim leaves by words after two. Queues had made up the third, and it failed at 86 ms of 90 once they were shorter. | Two hops for each of the three passes, and seven in all. |
 | `http_streams::a_group_that_is_out_of_reach_*` | A bid's answer is `Completed` (D9). | Demands that, with all of it resting |
 | `http_streams::thousands_of_subscribers_*` | So its account changes twice. | Demands both updates, and then still a heartbeat |
 | `growing::everywhere::a_key_ends_no_offer_in_an_asset_*` | A key with both grants ended the owner's bid. It now ends only what it signed (D8). | `a_key_ends_only_offers_that_it_signed`, which has both cases |

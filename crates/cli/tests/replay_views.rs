@@ -28,8 +28,9 @@ fn the_stages_of_a_takers_wait_show_the_distance_between_sites() {
         let named = stages.iter().filter(|stage| stage["stage"].as_str().unwrap().contains(name));
         named.map(|stage| stage["median_ms"].as_f64().unwrap()).sum::<f64>()
     };
-    // A sealed order takes three hops. A claim takes at least two.
-    assert!(ms("order") >= 90.0 && ms("claim") >= 60.0, "{stages:?}");
+    // Each pass takes two hops to commit, and the last one's signatures take a seventh.
+    assert!(["order", "claim", "grant"].iter().all(|pass| ms(pass) >= 60.0), "{stages:?}");
+    assert!(ms("") >= 210.0, "{stages:?}");
     let member = &report["hosts"][0]["profile"]["members"][0];
     assert!(member["stages"]["round_mates"]["p50_us"].as_u64() > Some(15_000), "{member}");
     assert!(member["rates"]["turns"].as_f64() > Some(10.0), "{member}");
