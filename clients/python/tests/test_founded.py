@@ -85,8 +85,10 @@ class Founded(Dev):
         pytest.fail(f"the network did not start: {status}")
 
     def stage(self, members: list[Path]) -> None:
-        for member in members:
-            staging = "--program", BINARY, "--at", "2020-01-01T00:00:00Z"
+        """A group switches as soon as three name a past time, so its fourth gets ready first."""
+        for member in sorted(members, key=lambda it: not it.name.endswith("-3")):
+            year = 2100 if member.name.endswith("-3") else 2020
+            staging = "--program", BINARY, "--at", f"{year}-01-01T00:00:00Z"
             run("member", "upgrade", *staging, "--config", member / "node.toml")
 
     def upgrade(self) -> None:

@@ -361,7 +361,8 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
         ["open", "ended"].map(|it| format!("buy BTC/EUR 1 40000 --expires-in 1h --client-id {it}"));
     let first = bob(&api, &expiring);
     bob(&api, &format!("cancel {}", id(bob(&api, &ended))));
-    let [edited, replaced] = [(); 2].map(|()| id(bob(&api, "buy BTC/EUR 1 40000 --tif post-only")));
+    let [edited, replaced, restated] =
+        [(); 3].map(|()| id(bob(&api, "buy BTC/EUR 1 40000 --tif post-only")));
     let reprice =
         format!("edit {} --price 40010 --client-id reduced", id(bob(&api, "buy BTC/EUR 1 40000")));
     assert_eq!(bob(&api, &format!("reduce {} 0.5", id(bob(&api, &reprice))))["status"], "reduced");
@@ -380,12 +381,16 @@ fn pruning_ends_a_resumption_at_once_and_breaks_no_call_about_an_open_order() {
         bob(&api, &reprice.replace("price 40010", "price 40020"))["status"],
         "client_id_used"
     );
-    for line in [
-        format!("edit {edited} --price 40010 --client-id edit"),
-        format!("buy BTC/EUR 1 40010 --replaces {replaced} --client-id replacement"),
+    // Only a command that gives every term is surely a repeat, since the old order's are pruned.
+    let terms = format!("--tif post-only --expires-in 1h --fee-to {} --fee-ppm 1", account(8));
+    for (line, keeps_terms) in [
+        (format!("edit {edited} --price 40010 --client-id edit"), true),
+        (format!("buy BTC/EUR 1 40010 --replaces {replaced} --client-id replacement"), true),
+        (format!("buy BTC/EUR 1 40010 --replaces {restated} --client-id whole {terms}"), false),
     ] {
         let [first, again] = [(); 2].map(|()| bob(&api, &line));
-        assert_eq!([&again["id"], &again["repeat"]], [&first["id"], &json!(true)], "{again}");
+        assert_eq!([&first["resting"], &again["id"]], [&json!("1.000"), &first["id"]], "{first}");
+        assert!(again["repeat"] == true || (keeps_terms && again["status"] == "pruned"), "{again}");
         assert_eq!(bob(&api, &line.replace("40010", "40020"))["status"], "client_id_used");
     }
     let fate = api.get(&format!("/v1/actions/{}", open["id"].as_str().unwrap()));
