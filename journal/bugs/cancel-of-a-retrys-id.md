@@ -27,6 +27,13 @@ The tests are `a_cancel_of_a_retry_that_its_group_never_had_ends_the_first_try_a
 
 **That left, by proof, any other program,** such as a second run of the command line. It and the ledger have only the id, which is a hash over a random 64-bit number. So a lost retry looks just like a lost first try of another order, whose cancel must close nothing. The answer says only that this id is barred.
 
+An id could be made to show more, and two ways were weighed. Neither was built.
+
+| Option | Why not |
+|---|---|
+| Part of the id is a hash of the account and the client id | Ids are public, and client ids can be guessed. So anyone could tell whose order is on the tape. Format 6 would also give the same action another id. |
+| The number is derived from the secret key and the client id, so that tries share a tag | `prepare` and signers elsewhere have no such key. The tag also covers the date, which a retry may change. |
+
 ## After a third try
 
 An independent test of the ledger found that Python forgot a lost retry once a later try was answered, and that `edit_order` never followed one.

@@ -12,4 +12,4 @@
 
 Accepting them only in the firing's commit would not do. A commit has room for only so many stops (B5), and a fence gives up a millisecond after the firing, so the second stops can come later.
 
-**Tests.** In `market`: `switches::a_switch_that_fires_after_a_stall_stops_no_market_again`, and `audited::a_history_in_which_rules_6_stopped_markets_again_after_a_firing_passes`, on a history that 0.6.0's ledger wrote. Each fails without its part of the fix.
+**Tests.** In `market`: `switches::a_switch_that_fires_after_a_stall_stops_no_market_again`, and `old_history::markets_may_be_stopped_again_after_a_firing`, on a history that 0.6.0's ledger wrote. Each fails without its part of the fix.

@@ -19,6 +19,17 @@ The ledger's inputs are the same in both cases. O5 bars the first, and O8 says t
 [Checking old citations](../1040-checking-an-old-citation.md) does not help, since this cancel cites nothing.
 The libraries stamp by the group's time, so they are affected only with no lease. The expected failure is `known_issue_a_new_grant_revives_a_cancel_from_a_fast_clock`.
 
+Each way to bar the first cancel refuses some later one:
+
+| Option | Whose cancel it refuses |
+|---|---|
+| Believe no stamp, so that a cancel must cite the revocation or be admissible only after it | For 105 s, that of every client of format 6, whose citations have no marks, and of every program that cites nothing. That is just when a bot restarts with its key back, and cancels all. |
+| Believe no stamp that is ahead of the group's time on arrival | Every uncited one from a fast clock. It would pass the expected failure, and fix nothing: a broker need only hold the cancel until its stamp's time. |
+| Refuse the new grant until the admit window has passed | All of that key's, for two minutes, after a revocation by mistake. It also breaks programs that revoke and grant at once. |
+| Refuse the sessions that signed before the revocation | Those of a program that ran throughout. And a session's first request is in no table. |
+
+What runs today is a cancel by a key that its owner trusts again. O5 and the manual say that it can, and advise a new key.
+
 **Cost.** A cancel that cites nothing, from a clock that is behind, is refused until that clock has passed the revocation.
 
 **Test.** `market` `rights::a_new_grant_revives_nothing_that_waited_in_the_ledger_and_bars_no_later_cancel`.

@@ -41,6 +41,7 @@ pub enum Extra {
     Quote,
     Inherits(String),
     AllAssets,
+    SameAs([u8; 8]),
 }
 
 impl Request {

@@ -108,6 +108,8 @@ pub struct Options {
     /// For a replacement alone: the old order's client id, which then means the new one in cancels,
     /// reductions and reads.
     pub inherits: Option<ClientId>,
+    /// For a cancel or reduction by client id alone: the order that first took that id must be this action.
+    pub same_as: Option<harbourline_types::Fingerprint>,
     /// For a transfer alone. It is in the payer's history and the payee's.
     pub memo: Option<harbourline_types::Memo>,
     /// With `admit_by`, gives the same action the same id each time. Random if unset. Seals and the
@@ -156,6 +158,7 @@ impl Options {
             .chain(self.memo.map(Extra::Memo))
             .chain(self.kept_size.then_some(Extra::KeptSize))
             .chain(self.inherits.map(Extra::Inherits))
+            .chain(self.same_as.map(Extra::SameAs))
     }
 
     /// The default choices for an action on one asset.

@@ -217,6 +217,17 @@ fn requests(genesis: &Genesis) -> Value {
         .collect()
 }
 
+fn fingerprints() -> Value {
+    let order = Order::new(LIMIT, TimeInForce::Gtc);
+    let edit = Order { replaces: Some(party(0, 1).order), ..order.clone() };
+    let vector = |(order, size): (Order, [bool; 2])| {
+        let action = Action::Place(order);
+        let extra = both(&Extra::SameAs(Fingerprint::new(&action, size, None)));
+        json!({ "action": both(&action), "full_size": size[0], "kept_size": size[1], "extra": extra })
+    };
+    [(order, [false; 2]), (edit, [true, false])].map(vector).into_iter().collect()
+}
+
 fn listing_records() -> Vec<Record> {
     let pair = Pair { base: GroupId(4), quote: GroupId(1), lot: 100, tick: 25 };
     let market = MarketTerms { pair, cancel_delay_ms: 50, series: 0 }.id().unwrap();
@@ -745,6 +756,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "requests": requests(&genesis),
         "records": records().iter().chain(&later_records()).chain(&listing_records()).chain(&reduction_and_candles()).chain(&book_records()).map(both).collect::<Value>(),
         "accounts": ([0, 1].map(|trader| party(trader, 0).owner.checksummed())),
+        "fingerprints": fingerprints(),
         "merkle": merkle_trees(),
         "seal": seal(&genesis),
         "network_with_a_cancel_delay": { "cancel_delays": delayed.cancel_delays, "network": delayed.id() },

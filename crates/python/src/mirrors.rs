@@ -72,7 +72,7 @@ union! { wire: Action {
     Place as wire.Place,
 }}
 
-union! { wire: Extra {
+union! { wire: Extra or Opaque {
     ClientId(text) => ClientId,
     FullSize => FullSize,
     FirstTried(time) => FirstTried,

@@ -1,6 +1,6 @@
 //! What a request may say of an action besides its own fields.
 
-use crate::{ClientId, Memo, Millis};
+use crate::{ClientId, Fingerprint, Memo, Millis};
 use serde::{Deserialize, Serialize};
 
 /// An option of one action. A new option is a new variant, so the request keeps its form.
@@ -28,6 +28,9 @@ pub enum Extra {
     Inherits(ClientId),
     /// The switch that this arms also covers any asset that joins before it fires (L9).
     AllAssets,
+    /// A cancel or reduction by client id stands for one by the id of a retry that never arrived. It
+    /// takes back only the order that first took the client id, and only if that is the same action (O9).
+    SameAs(Fingerprint),
 }
 
 impl Extra {
@@ -47,6 +50,7 @@ impl Extra {
             Extra::Quote => 5,
             Extra::Inherits(_) => 6,
             Extra::AllAssets => 7,
+            Extra::SameAs(_) => 8,
         }
     }
 }
@@ -84,6 +88,13 @@ impl<'a> Extras<'a> {
     pub fn memo(self) -> Option<&'a Memo> {
         self.0.iter().find_map(|(_, extra)| match extra {
             Extra::Memo(memo) => Some(memo),
+            _ => None,
+        })
+    }
+
+    pub fn same_as(self) -> Option<Fingerprint> {
+        self.0.iter().find_map(|(_, extra)| match extra {
+            Extra::SameAs(fingerprint) => Some(*fingerprint),
             _ => None,
         })
     }

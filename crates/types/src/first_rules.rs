@@ -48,7 +48,7 @@ impl Extra {
             | Extra::FirstTried(_)
             | Extra::Memo(_)
             | Extra::KeptSize => SIXTH,
-            Extra::Quote | Extra::Inherits(_) | Extra::AllAssets => Rules(7),
+            Extra::Quote | Extra::Inherits(_) | Extra::AllAssets | Extra::SameAs(_) => Rules(7),
         }
     }
 }
@@ -115,6 +115,14 @@ impl Request {
             if is_whole || action.is_protective() {
                 older.push(*number, action.clone(), needed(at).cloned());
             }
+        }
+        // Its group may have upgraded, though its broker or another group has not.
+        let armings = self.actions.iter().enumerate().filter_map(|(at, (_, action))| {
+            let is_arming = matches!(action, Action::CancelAllAfter { after_ms: Some(_) });
+            is_arming.then(|| self.extras_of(at).is_for_all_assets())
+        });
+        if armings.reduce(|all, next| all && next) == Some(true) {
+            older.seen = older.seen.for_all_assets();
         }
         older
     }

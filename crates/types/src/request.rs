@@ -433,6 +433,7 @@ impl Request {
             self.actions.get(usize::from(*at)).is_some_and(|(_, action)| match extra {
                 Extra::Memo(_) => matches!(action, Action::Transfer { .. }),
                 Extra::AllAssets => matches!(action, Action::CancelAllAfter { after_ms: Some(_) }),
+                Extra::SameAs(_) => action.named_order().is_some(),
                 Extra::Inherits(_) => matches!(action, Action::Place(it) if it.replaces.is_some()),
                 _ => true,
             })

@@ -107,6 +107,8 @@ impl std::str::FromStr for Citation {
 
 /// A mark is listed as the height of a group that cannot exist, so that format 6 takes the same request.
 const MARKED: u16 = 1 << 15;
+/// So is the word that a request's armings are for all assets (L9).
+const ALL_ASSETS: (GroupId, Height) = (GroupId(u16::MAX), 0);
 
 /// The newest certified header that a signer has seen of each group that pays. What ran at that
 /// height or below ran before the request was signed, whatever any clock says.
@@ -130,6 +132,15 @@ impl Seen {
     /// The height of `group` with its mark. Height 0 needs none.
     pub fn citation_of(&self, group: GroupId) -> Citation {
         Citation { height: self.of(group), mark: self.mark_of(group).unwrap_or_default() }
+    }
+
+    /// Whether it stands for [`crate::Extra::AllAssets`] on each arming of its request.
+    pub fn is_for_all_assets(&self) -> bool {
+        self.0.last() == Some(&ALL_ASSETS)
+    }
+
+    pub(crate) fn for_all_assets(&self) -> Seen {
+        self.0.iter().copied().chain([ALL_ASSETS]).collect()
     }
 
     /// How many heights and marks it lists.

@@ -13,8 +13,8 @@ use crate::{
     violation::{Check, fault, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, Atoms, CloseCause, Fate, Form, Genesis, GroupId, Limit, Lots,
-    MarketId, Memo, Millis, Party, PublicKey, Reason, Rights, Rules, SignedRequest, Stamp,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, Fingerprint, Form, Genesis, GroupId, Limit,
+    Lots, MarketId, Memo, Millis, Party, PublicKey, Reason, Rights, Rules, SignedRequest, Stamp,
 };
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -51,6 +51,8 @@ pub(super) struct Signed {
     name: Option<Box<Name>>,
     /// The client id of the order that it takes back, as these rules and earlier ones would file it.
     takes_back: Option<Box<[Name; 2]>>,
+    /// Of an order with a client id, its own. Of a cancel or reduction, the one that its order must have.
+    fingerprint: Option<Fingerprint>,
     /// For how long after its end it surely keeps that.
     pub term: Option<client_ids::Terms>,
 }
@@ -129,6 +131,9 @@ impl Actions {
                 names.try_for_each(|name| self.client_ids.check_try(&name, id, signed.seen))?;
             }
             self.client_ids.take((held, signed.rules), id, (time, term))?;
+            // Format 5 took those of replacements in another way.
+            let fingerprint = signed.fingerprint.filter(|_| signed.rules >= Rules(6));
+            self.client_ids.note_fingerprint(&id, fingerprint);
         }
         Ok(signed)
     }
@@ -204,6 +209,12 @@ impl Actions {
     pub fn takes_back(&self, signed: &Signed, order: ActionId) -> bool {
         signed.action.takes_back()
             && self.targets_of(order).any(|target| signed.targets().any(|its| its == target))
+            && signed.fingerprint.zip(self.fingerprint_of(&order)).is_none_or(|(a, b)| a == b)
+    }
+
+    fn fingerprint_of(&self, order: &ActionId) -> Option<Fingerprint> {
+        let waiting = || self.admitted.get(order).filter(|it| it.rules >= Rules(6))?.fingerprint;
+        self.client_ids.fingerprint_of(order).or_else(waiting)
     }
 
     /// Whether its owner has asked to cancel, reduce or replace `order`, and has no answer yet.
@@ -360,6 +371,10 @@ impl Replay {
                     takes_back: action.named_order().map(|order| {
                         [self.rules, Rules(6)].map(|rules| name_by(rules, &order.client_id)).into()
                     }),
+                    fingerprint: match name {
+                        Some(_) if action.is_order() => Some(Fingerprint::of(action, extras)),
+                        _ => extras.same_as(),
+                    },
                     owner: request.owner,
                     delegate,
                     action: action.clone(),
@@ -403,6 +418,12 @@ impl Replay {
             return false;
         };
         let Some(holder) = ids.open_holder(name) else { return false };
+        // An id that only looks like the holder's is no retry's.
+        let is_same =
+            |its| named.client_id.as_str().is_ascii() && ids.fingerprint_of(&holder) == Some(its);
+        if !signed.fingerprint.is_none_or(is_same) {
+            return false;
+        }
         let fits = |order: &Order| {
             let Limit { market, price, .. } = order.parts[0].limit;
             named.market.is_none_or(|its| its == market)

@@ -8,7 +8,8 @@ use crate::{
     violation::{Check, require},
 };
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Digest, Extras, Genesis, Height, Millis, Passing, Rules,
+    Account, Action, ActionId, ClientId, Digest, Extras, Fingerprint, Genesis, Height, Millis,
+    Passing, Rules,
 };
 
 const MINUTE_MS: Millis = 60_000;
@@ -85,6 +86,7 @@ struct Held {
     ended: Option<Millis>,
     /// Whether the group may have been crowded when it began or ended.
     may_be_abridged: bool,
+    fingerprint: Option<Fingerprint>,
 }
 
 fn has_lapsed(Held { term, ended, .. }: &Held, time: Millis) -> bool {
@@ -113,8 +115,17 @@ impl ClientIds {
         self.holders.insert(name, id);
         let may_be_abridged = self.crowding.may_be_crowded(time);
         self.crowding.add_ended(1, time);
-        self.held.insert(id, Held { name, term: terms.keeps, ended: Some(time), may_be_abridged });
+        let (term, ended) = (terms.keeps, Some(time));
+        self.held.insert(id, Held { name, term, ended, may_be_abridged, fingerprint: None });
         Ok(())
+    }
+
+    pub fn note_fingerprint(&mut self, id: &ActionId, fingerprint: Option<Fingerprint>) {
+        self.held.entry(*id).and_modify(|held| held.fingerprint = fingerprint);
+    }
+
+    pub fn fingerprint_of(&self, id: &ActionId) -> Option<Fingerprint> {
+        self.held.get(id)?.fingerprint
     }
 
     /// Each record of a request that history may drop can stand for one id that this audit never sees (K9).

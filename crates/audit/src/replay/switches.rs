@@ -73,7 +73,7 @@ impl Replay {
         let harbourline_types::Message::Fired(fired) = &envelope.message else { return Ok(()) };
         let owner = fired.owner;
         let told = self.evidence.told_firings.entry((envelope.to, owner)).or_default();
-        if told.insert(fired.armed_at) {
+        if fired.set_again_at.is_none() && told.insert(fired.armed_at) {
             let has_fired =
                 self.switches.all.get(&owner).is_some_and(|it| it.fired_through.is_some());
             require!(has_fired, TrueRecords, "{owner}'s switch is said to have fired, and has not");

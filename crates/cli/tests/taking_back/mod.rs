@@ -36,6 +36,22 @@ fn a_cancel_of_a_retry_that_its_group_never_had_ends_the_first_try_and_no_other_
 }
 
 #[test]
+fn the_id_of_a_lost_order_of_another_size_under_a_used_client_id_leads_to_no_other() {
+    with_client(async |client| {
+        let (trader, limit) = (Trader::new(trader_key(1)), limit(&client, Side::Buy, "100"));
+        let bid = |lots| Action::Place(Order::new(Limit { lots, ..limit }, TimeInForce::Gtc));
+        let named = Options { client_id: Some(7.into()), ..Options::default() };
+        let first = client.act(&trader, bid(2 * limit.lots), named).await.unwrap().id;
+        let held_up = Options { admit_by: Some(first.admit_by + 200_000), ..named };
+        for lots in [limit.lots, 3 * limit.lots] {
+            let sent = client.send(&trader, vec![(bid(lots), held_up)]).await.unwrap();
+            client.cancel(&trader, sent[0].as_ref().unwrap().id).await.unwrap();
+            assert!(client.open_order(first).await.unwrap().is_some());
+        }
+    });
+}
+
+#[test]
 fn the_id_of_an_order_that_was_told_its_client_id_is_used_leads_to_no_other() {
     with_client(async |client| {
         let (trader, limit) = (Trader::new(trader_key(1)), limit(&client, Side::Buy, "100"));

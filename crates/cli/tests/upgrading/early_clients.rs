@@ -4,7 +4,7 @@ use super::rig::{Programs, Rig, everyone, members};
 use crate::*;
 use harbourline_client::{Client, Config, Error, Options, SubmitError, Trader};
 use harbourline_types::{
-    Action, Extra, GroupId, NamedOrder, Order, PeerId, Reason, Request, Side, TimeInForce,
+    Action, Extra, GroupId, Limit, NamedOrder, Order, PeerId, Reason, Request, Side, TimeInForce,
 };
 
 const BTC: GroupId = GroupId(0);
@@ -32,7 +32,16 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
         let mut requests = commit.records().iter().filter_map(|(_, record)| record.request());
         requests.any(|signed| signed.request.extras_of(0).is_quote())
     };
+    let arms_for_all_assets = async |client: &Client| {
+        let arming = Action::CancelAllAfter { after_ms: Some(3_600_000) };
+        let options = Options { all_assets: true, ..Options::in_group(BTC) };
+        let at = client.act(&maker, arming, options).await.unwrap().at;
+        let commit = client.commits(BTC, at.height, 1).await.unwrap().remove(0);
+        let mut requests = commit.records().iter().filter_map(|(_, record)| record.request());
+        requests.any(|signed| signed.request.seen.is_for_all_assets())
+    };
     let (own, other) = (through(0), through(8));
+    assert!(arms_for_all_assets(&own).await);
     assert!(!quotes_and_cancels(&own).await);
 
     // Nobody here can sign this one again.
@@ -70,6 +79,15 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
         assert_eq!(own.open_order(first).await.unwrap(), None, "arrives: {arrives}");
     }
 
+    // One of another size is no retry.
+    let named = Options { client_id: Some(3.into()), ..Options::default() };
+    let first = own.act(&maker, place.clone(), named).await.unwrap().id;
+    let larger = Order::new(Limit { lots: 2 * limit.lots, ..limit }, TimeInForce::PostOnly);
+    let held_up = Options { admit_by: Some(first.admit_by + 200_000), ..named };
+    let sent = own.send(&maker, vec![(Action::Place(larger), held_up)]).await.unwrap();
+    own.cancel(&maker, sent[0].as_ref().unwrap().id).await.unwrap();
+    assert!(own.open_order(first).await.unwrap().is_some());
+
     upgrade_btc(&rig);
     assert!(!quotes_and_cancels(&other).await, "its broker is of the format before");
     // An old broker offers no new locks. So this goes through one of the group's own members only if
@@ -86,6 +104,7 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
         assert!(Instant::now() < deadline, "a running client never hears of the upgrade");
     }
     assert!(!quotes_and_cancels(&own).await, "other groups' brokers could not read it");
+    assert!(arms_for_all_assets(&own).await);
 
     rig.stage(&everyone()[4..], 0);
     rig.await_ready(&rig.programs.new, [4; 4]);

@@ -1,5 +1,6 @@
 //! Cancels and reductions by client id, which reach an order whichever try placed it (O9).
 
+use super::tries::Tried;
 use super::{Client, Error};
 use crate::rt::timeout;
 use crate::{Answer, Effect, Options, SubmitError, Trader};
@@ -64,7 +65,7 @@ impl Client {
         if action.is_bar() || !has_missed(&result) {
             return result;
         }
-        let Some(order) = self.call(move |hub| hub.tries.named(id)).await? else { return result };
+        let Some(tried) = self.call(move |hub| hub.tries.named(id)).await? else { return result };
         // One that has arrived is no retry, or the group would have named its first try.
         let fate = match &result {
             Ok(Answer { record: Record::NothingToCancel { fate, .. }, .. }) => Some(fate.clone()),
@@ -73,6 +74,7 @@ impl Client {
         if matches!(fate, Some(Fate::Answered { .. })) {
             return result;
         }
+        let order = NamedOrder::new(tried.client_id, Some(tried.order.limit.market));
         let named = match action.reduction() {
             Some((market, lots)) => Action::ReduceNamed {
                 order: NamedOrder { market: Some(market), ..order }.into(),
@@ -80,9 +82,10 @@ impl Client {
             },
             None => Action::CancelNamed { order: order.into() },
         };
-        let second = match self.take_back_in(trader, named, Options::in_group(id.group)).await {
+        let options = Options { same_as: Some(tried.fingerprint), ..Options::in_group(id.group) };
+        let second = match self.take_back_in(trader, named, options).await {
             Err(Error::Invalid(SubmitError::NotUpgraded)) => {
-                let found = Box::pin(self.take_back_by_look_up(trader, &action, id, order));
+                let found = Box::pin(self.take_back_by_look_up(trader, &action, id, tried));
                 return found.await?.map_or(result, Ok);
             }
             second => second,
@@ -112,18 +115,20 @@ impl Client {
         trader: &Trader,
         action: &Action,
         retry: ActionId,
-        named: NamedOrder,
+        tried: Tried,
     ) -> Result<Option<Answer>, Error> {
         let take_back = async |id| {
             let result =
                 self.take_back_by_id(trader, action.taking_back(id), Options::default()).await;
             if has_missed(&result) { Ok(None) } else { result.map(Some) }
         };
-        let own = trader.clone();
+        let (own, same) = (trader.clone(), tried.clone());
         let earlier = self.call(move |hub| {
-            let mut tries = hub.tries.under(&own, retry.group, named.client_id);
+            let mut tries = hub.tries.under(&own, retry.group, same.client_id);
             tries.retain(|id| {
-                *id != retry && id.admit_by <= retry.admit_by && hub.tries.named(*id) == Some(named)
+                *id != retry
+                    && id.admit_by <= retry.admit_by
+                    && hub.tries.named(*id).is_some_and(|it| it == same)
             });
             tries
         });
@@ -132,18 +137,22 @@ impl Client {
                 return Ok(found);
             }
         }
-        let which = Which::Named { signer: trader.signer, client_id: named.client_id.into() };
+        let which = Which::Named { signer: trader.signer, client_id: tried.client_id.into() };
         let query = Query::Orders { owner: trader.account(), which };
         let Reading::Orders(held) = self.reading_as(trader).read(retry.group, query).await?.value
         else {
             return Err(Error::Nonsense);
         };
         let first = held.iter().map(|detail| &detail.open).find(|open| {
-            open.id.admit_by <= retry.admit_by
-                && (named.market, named.price) == (Some(open.limit.market), Some(open.limit.price))
+            open.id.admit_by <= retry.admit_by && open.limit.price == tried.order.limit.price
         });
         let Some(first) = first else { return Ok(None) };
-        take_back(first.id).await
+        // Only history has the size that it was signed with.
+        match self.reading_as(trader).order_as_signed(first.id).await? {
+            Some(signed) if signed == tried.order => take_back(first.id).await,
+            Some(_) => Ok(None),
+            None => Err(Error::Unresolved(first.id)),
+        }
     }
 
     /// The order that ran in the place of `id`, if that was a retry under its client id (O9).

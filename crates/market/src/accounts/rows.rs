@@ -4,7 +4,7 @@ use crate::accounts::bonds::Bond;
 use crate::accounts::dust::Pool;
 use crate::accounts::rights::TradingKey;
 use crate::accounts::session_switches::SessionSwitch;
-use crate::accounts::settings::{ForAllAssets, Settings, Viewer};
+use crate::accounts::settings::{ForAllAssets, Lapse, Settings, Viewer};
 use crate::accounts::{AccountNo, Accounts, Saved};
 use crate::rows::{Holder, Row, SettingsRow};
 use harbourline_types::{Atoms, GroupId, LIMIT_DAY_MS, PublicKey, Withdrawal};
@@ -70,12 +70,12 @@ impl Accounts {
                 let switch = SessionSwitch { signer, through: through.into(), due };
                 self.set_session_switch(AccountNo(owner), switch);
             }
-            Row::SwitchForAllAssets { owner, signer, armed_at } if owner < self.len() => {
-                let scope = ForAllAssets { signer, armed_at };
+            Row::SwitchForAllAssets { owner, signer, armed_at, fired_at } if owner < self.len() => {
+                let scope = ForAllAssets { signer, armed_at, fired_at };
                 self.settings_mut(AccountNo(owner)).for_all_assets = Some(scope);
             }
-            Row::FiredIn(owner, founder) if owner < self.len() => {
-                self.settings_mut(AccountNo(owner)).fired_in.push(founder);
+            Row::FiredIn { owner, founder, from, until } if owner < self.len() => {
+                self.settings_mut(AccountNo(owner)).fired_in.push(Lapse { founder, from, until });
             }
             Row::Heeded(owner, at) if owner < self.len() => {
                 self.settings_mut(AccountNo(owner)).heeded_at = at;
@@ -157,12 +157,15 @@ fn settings_rows(owner: Holder, settings: Settings) -> Vec<Row> {
         .chain(is_closed.then_some(Row::ClosedReserve(owner)))
         .chain(revocations)
         .chain(session_switches)
-        .chain(for_all_assets.map(|ForAllAssets { signer, armed_at }| Row::SwitchForAllAssets {
-            owner,
-            signer,
-            armed_at,
+        .chain(for_all_assets.map(|ForAllAssets { signer, armed_at, fired_at }| {
+            Row::SwitchForAllAssets { owner, signer, armed_at, fired_at }
         }))
-        .chain(fired_in.into_iter().map(|founder| Row::FiredIn(owner, founder)))
+        .chain(fired_in.into_iter().map(|Lapse { founder, from, until }| Row::FiredIn {
+            owner,
+            founder,
+            from,
+            until,
+        }))
         .chain((heeded_at > 0).then_some(Row::Heeded(owner, heeded_at)))
         .chain(spending.into_sums().map(|(key, hour, amount)| Row::Spent {
             owner,

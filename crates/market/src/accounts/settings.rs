@@ -14,10 +14,10 @@ pub struct Settings {
     /// When the switch fires.
     pub switch: Option<Millis>,
     switch_set: SwitchSet,
-    /// In a founder, while the switch is armed for all assets (L9).
+    /// In a founder, while the switch is armed for all assets, and from its firing until it is set again (L9).
     pub for_all_assets: Option<ForAllAssets>,
-    /// In a newcomer, the founders that have said that such a switch has fired.
-    pub fired_in: Vec<harbourline_types::GroupId>,
+    /// In a newcomer, each founder's last word of such a firing.
+    pub fired_in: Vec<Lapse>,
     /// When their word last fired it here.
     pub heeded_at: Millis,
     /// Where another session set the switch, if the last one has renewed it without having seen that.
@@ -50,6 +50,15 @@ pub struct ForAllAssets {
     /// The granted key of the last arming, if it had one.
     pub signer: Option<PublicKey>,
     pub armed_at: Millis,
+    pub fired_at: Option<Millis>,
+}
+
+/// The time from a switch's firing in a founder until it was set there again, by that founder's clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Lapse {
+    pub founder: harbourline_types::GroupId,
+    pub from: Millis,
+    pub until: Option<Millis>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -17,10 +17,9 @@ use crate::tables::{Expiring, Key, keyed, warm};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
-    Account, Action, Bytes, ClientId, Digest, Extras, Height, MarketId, Millis, codec,
+    Account, Action, Bytes, ClientId, Fingerprint, Height, MarketId, Millis, fingerprint::shortened,
 };
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
@@ -74,52 +73,6 @@ impl Name {
     pub fn for_action(self, action: &Action) -> Name {
         if action.is_order() { self.of_order() } else { self }
     }
-}
-
-/// Tells a retry from another action under the same client id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint([u8; 8]);
-
-impl Fingerprint {
-    /// A retry may give another date, but not another memo or way to count its size.
-    pub fn of(action: &Action, extras: Extras) -> Fingerprint {
-        let way = 2 + u8::from(extras.is_full_size()) + 2 * u8::from(extras.is_kept_size());
-        Fingerprint::with(action, extras, replaces(action).then_some(way))
-    }
-
-    fn with(action: &Action, extras: Extras, size: Option<u8>) -> Fingerprint {
-        let memo = extras.memo().map_or("", |memo| memo.as_str()).as_bytes();
-        let write = |bytes| codec::encode_onto(action, bytes);
-        Fingerprint(codec::with_scratch(write, |bytes| shortened(&[bytes, size.as_slice(), memo])))
-    }
-
-    /// As it is kept under `id`. An id that only looks like that may be another, so its action is no retry.
-    pub fn under(self, id: &ClientId) -> Fingerprint {
-        match id.spelling() {
-            spelling if spelling.is_ascii() => self,
-            spelling => Fingerprint(shortened(&[&self.0, spelling.as_bytes()])),
-        }
-    }
-
-    /// Whether it was taken of `action`, whose own is `new`. Format 5's did not show whether a
-    /// replacement kept its size, and earlier ones covered the action alone.
-    pub fn fits(self, action: &Action, new: Fingerprint) -> bool {
-        let with = |size| Fingerprint::with(action, Extras::default(), size);
-        let is_full_size = || [3, 5].into_iter().any(|way| new == with(Some(way)));
-        self == new
-            || replaces(action) && [None, Some(is_full_size().into())].map(with).contains(&self)
-    }
-}
-
-fn replaces(action: &Action) -> bool {
-    matches!(action, Action::Place(order) if order.replaces.is_some())
-}
-
-/// The start of the hash of `parts`, joined.
-fn shortened<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
-    let mut bytes = SmallVec::<[u8; 128]>::new();
-    parts.iter().for_each(|part| bytes.extend_from_slice(part));
-    *Digest::of(&bytes).0.first_chunk().expect("a hash is longer")
 }
 
 /// An action that has a client id, and is not over.

@@ -1,13 +1,13 @@
 //! An id that a trader chose lets one action run, however often it is signed (O9).
 
 use crate::actions::names::series::Numbered;
-use crate::actions::names::{BOND_OWED, Fingerprint, Name, Named};
+use crate::actions::names::{BOND_OWED, Name, Named};
 use crate::actions::{Actions, Ended, Verdict};
 use crate::exchange::Exchange;
 use crate::rows::Term;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
-    Action, ClientId, Duplicate, Fate, Millis, Output, Party, Reason, Record, Request,
+    Action, ClientId, Duplicate, Fate, Fingerprint, Millis, Output, Party, Reason, Record, Request,
     SignedRequest,
 };
 use std::sync::Arc;

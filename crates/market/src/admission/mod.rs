@@ -130,7 +130,7 @@ impl Exchange {
                 self.reduce(party, (order, *market, *lots), request.signer, out)
             }
             Action::CancelNamed { order } | Action::ReduceNamed { order, .. } => {
-                self.take_back_named(party, (request, action), order, out)
+                self.take_back_named(party, (request, position), order, out)
             }
             Action::Take { limit, offer, fee } => {
                 let order = Order { fee: *fee, ..Order::new(*limit, TimeInForce::Ioc) };

@@ -6,14 +6,14 @@ use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use crate::trading::Manner;
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Limit, NamedOrder, Order, Output, Party, Reason, Request,
+    Account, ActionId, ClientId, Limit, NamedOrder, Order, Output, Party, Reason, Request,
 };
 
 impl Exchange {
     pub(super) fn take_back_named(
         &mut self,
         party: Party,
-        (request, action): (&Request, &Action),
+        (request, position): (&Request, usize),
         named: &NamedOrder,
         out: &mut Output,
     ) -> Verdict {
@@ -22,11 +22,20 @@ impl Exchange {
             self.actions.tries.note_refusal_under(&self.cx, name, out.height());
             return Err(Reason::UnknownClientId);
         };
+        // It stands for a retry, which would have found the first order and no heir.
+        let order = match request.extras_of(position).same_as() {
+            Some(retry) => {
+                let first = self.actions.names.first_bearer(name, self.cx.now);
+                let same = [retry, retry.under(&named.client_id)];
+                first.filter(|(_, held)| same.contains(held)).ok_or(Reason::UnknownClientId)?.0
+            }
+            None => order,
+        };
         let order = order.id(self.cx.group);
         if self.limit_of(&party.owner, &order).is_some_and(|limit| !self.fits(named, &limit)) {
             return Err(Reason::UnknownClientId);
         }
-        match action.reduction() {
+        match request.actions[position].1.reduction() {
             Some((market, lots)) => self.reduce(party, (&order, market, lots), request.signer, out),
             None => self.cancel(party, &order, out),
         }

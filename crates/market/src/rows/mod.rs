@@ -206,9 +206,15 @@ pub enum Row {
         owner: Holder,
         signer: Option<PublicKey>,
         armed_at: Millis,
+        fired_at: Option<Millis>,
     },
-    /// That founder has told of its firing.
-    FiredIn(Holder, GroupId),
+    /// That founder has told of its firing, and maybe of its next setting.
+    FiredIn {
+        owner: Holder,
+        founder: GroupId,
+        from: Millis,
+        until: Option<Millis>,
+    },
     /// When the founders' word last fired it.
     Heeded(Holder, Millis),
     /// The lots that others have taken of an order that has no answer yet (D9).

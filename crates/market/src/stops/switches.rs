@@ -43,11 +43,14 @@ impl Exchange {
         due.map_or(Ok(()), |_| self.room_for_firing(account))?;
         let is_news = !self.accounts.only_renews(&party.owner, Serial::of(request.stamp), after_ms);
         self.accounts.arm_switch(&self.cx, account, (after_ms, due), request, out)?;
-        self.accounts.scope_switch(&self.cx, account, request.signer, extras.is_for_all_assets());
+        let is_for_all =
+            extras.is_for_all_assets() || due.is_some() && request.seen.is_for_all_assets();
+        let ended_lapse = self.accounts.scope_switch(&self.cx, account, request.signer, is_for_all);
         self.acknowledge(party, 0, out);
         if is_news {
             self.accounts.note(party, Action::CancelAllAfter { after_ms }, false, out);
         }
+        self.tell_newcomers(ended_lapse, out);
         if self.accounts.is_overdue(&self.cx, account) {
             self.fire(account, out);
         }
@@ -117,29 +120,31 @@ impl Exchange {
         let mut purge = Purge::of_switch(out);
         self.stop(*self.accounts.key(account), &mut purge, out);
         self.enter_stop(account, purge, out);
-        self.tell_newcomers_of_firing(account, out);
+        let fired = self.accounts.begin_lapse(account, self.cx.now);
+        self.tell_newcomers(fired, out);
     }
 
-    fn tell_newcomers_of_firing(&mut self, account: AccountNo, out: &mut Output) {
-        let Some(scope) = self.accounts.take_switch_scope(account) else { return };
-        let owner = *self.accounts.key(account);
-        let fired = Fired { owner, signer: scope.signer, armed_at: scope.armed_at };
+    fn tell_newcomers(&mut self, word: Option<Fired>, out: &mut Output) {
+        let Some(fired) = word else { return };
         // Nothing shows which of them the arming's signer knew of, or reached.
         for newcomer in &self.cx.listings.admissions.joined {
             self.cx.engine.send_fired(newcomer.group, fired, out);
         }
     }
 
-    /// Once over half of the founders have told of it, the switch fires here as one of no time would (L9).
+    /// Once it has lapsed in over half of the founders, the switch fires here as one of no time would (L9).
     pub(crate) fn hear_of_firing(&mut self, from: GroupId, fired: Fired, out: &mut Output) {
-        let (Fired { owner, signer, armed_at }, cx) = (fired, &self.cx);
+        let (Fired { owner, signer, set_again_at, .. }, cx) = (fired, &self.cx);
         let Some(account) = self.accounts.find(&owner) else { return };
+        if let Some(time) = set_again_at {
+            return self.accounts.end_lapse(account, from, time);
+        }
         let stop = Action::CancelAll { market: None };
         let counts = cx.genesis.is_founder(from)
             && !cx.genesis.is_founder(cx.group)
             && self.accounts.has_funds(&owner)
             && self.accounts.authorise_key(cx, (&owner, signer), Height::MAX, &stop).is_ok();
-        if !counts || !self.accounts.count_firing(cx, account, (from, armed_at)) {
+        if !counts || !self.accounts.count_firing(cx, account, (from, fired)) {
             return;
         }
         self.accounts.arm_for_founders(account, self.cx.now);

@@ -147,6 +147,26 @@ fn audit_of_a_named_cancel(edit: impl Fn(ActionId, ActionId) -> Record) -> Strin
 }
 
 #[test]
+fn a_cancel_that_stands_for_a_retry_closes_another_action() {
+    let mut s = Script::new(2, 1);
+    let ask = |lots| Action::Place(Order::new(sell(100, lots), Gtc));
+    crate::client_ids::named(&mut s, 0, "ask", &ask(2));
+    let order = NamedOrder::new("ask".parse().unwrap(), None).into();
+    let plain = s.request(0, BASE, vec![Action::CancelNamed { order }]);
+    let extras = vec![(0, Extra::SameAs(Fingerprint::of(&ask(1), Extras::default())))];
+    let strict = Request { extras, ..plain.clone() };
+    let strict = std::sync::Arc::new(strict.sign(s.genesis.id(), &fixture::trader_key(0)));
+    let cancel = s.submit(0, &plain);
+    s.answer(cancel);
+    let found = audit_of(s, |record| match record {
+        Record::Admitted(signed) if signed.request == plain => *signed = strict.clone(),
+        Record::Closed(closed) => closed.cause = CloseCause::Cancel(strict.request.id_at(0)),
+        _ => {}
+    });
+    assert!(format!("{found:?}").contains("is closed without cause"), "{found:?}");
+}
+
+#[test]
 fn a_cancel_by_client_id_is_answered_for_another_order() {
     let owner = account(0);
     let found = audit_of_a_named_cancel(|id, order| Record::NothingToCancel {

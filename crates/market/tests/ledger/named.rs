@@ -112,6 +112,39 @@ fn an_order_in_another_market_at_another_price_or_of_another_key_is_left_alone()
     s.finish();
 }
 
+/// The answer to `action`, if that stands for a lost retry of `order`.
+fn as_retry_of(s: &mut Script, action: Action, order: &Action) -> Record {
+    let request = with(s, action, Extra::SameAs(Fingerprint::of(order, Extras::default())));
+    let id = s.submit(0, &request);
+    s.answer(id)
+}
+
+#[test]
+fn what_stands_for_a_retry_takes_back_the_same_action_alone_even_once_that_is_reduced() {
+    let mut s = Script::new(2, 1);
+    let first = named(&mut s, 0, "ask", &quote());
+    let smaller = Action::Place(Order::new(sell(9, 4), Gtc));
+    assert!(is_unknown(as_retry_of(&mut s, reduce(2), &smaller)));
+    assert!(matches!(as_retry_of(&mut s, reduce(4), &quote()), Record::Reduced(_)));
+    s.groups.iter_mut().for_each(|group| group.import(|row| row));
+    assert!(is_unknown(as_retry_of(&mut s, cancel(), &smaller)));
+    assert_eq!(s.closed(first), None);
+    assert!(matches!(as_retry_of(&mut s, cancel(), &quote()), Record::Closed(_)));
+    s.finish();
+}
+
+#[test]
+fn what_stands_for_a_retry_leaves_an_heir_alone() {
+    let mut s = Script::new(2, 1);
+    let first = named(&mut s, 0, "ask", &quote());
+    let heir = edit(&mut s, first, sell(9, 12));
+    assert_eq!(s.outcome(heir), Ok(0));
+    let answer = as_retry_of(&mut s, cancel(), &quote());
+    assert!(matches!(answer, Record::NothingToCancel { order, .. } if order == first));
+    s.finish();
+    assert_eq!(s.closed(heir), None);
+}
+
 #[test]
 fn the_id_follows_replacements_that_inherit_it_for_as_long_as_one_is_open() {
     let mut s = Script::delaying((2, 2), 200);

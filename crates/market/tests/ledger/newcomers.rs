@@ -3,6 +3,7 @@
 use crate::harness::Conditions;
 use crate::listings::within;
 use crate::script::*;
+use harbourline_market::rows::Row;
 use harbourline_types::*;
 
 const FOUNDERS: u16 = 4;
@@ -367,6 +368,11 @@ impl Script {
         }
     }
 
+    fn disarm_in(&mut self, group: u16) {
+        let id = self.act(0, GroupId(group), Action::CancelAllAfter { after_ms: None });
+        assert!(self.outcome(id).is_ok());
+    }
+
     fn grant_in(&mut self, groups: &[u16]) {
         for group in groups {
             let id = self.act(0, GroupId(*group), Action::GrantKey { key: account(1) });
@@ -424,6 +430,89 @@ fn a_switch_covers_a_newcomer_each_time_that_it_fires() {
         assert_eq!(s.closed(offer).is_some(), ends);
     }
     s.finish();
+}
+
+/// An offer of TIN, whose owner has not set its switch there.
+fn offer_in_a_newcomer() -> (Script, ActionId) {
+    let mut s = network();
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    let market = s.open(TIN, BASE);
+    let offer = s.rest(0, within(market, sell(7, 3)));
+    (s, offer)
+}
+
+#[test]
+fn lapses_in_different_founders_add_up_only_until_the_switch_is_set_there_again() {
+    for (is_set_again, is_imported) in [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let (mut s, offer) = offer_in_a_newcomer();
+        for founder in [0, 1, 2] {
+            s.arm_in(&[founder], 0, true);
+            s.run_for(12_000);
+            if is_imported {
+                s.groups.iter_mut().for_each(|group| group.import(|row| row));
+            }
+            is_set_again.then(|| s.disarm_in(founder));
+        }
+        s.finish();
+        assert_eq!(s.closed(offer).is_some(), !is_set_again);
+    }
+}
+
+#[test]
+fn a_founders_late_word_counts_with_lapses_that_have_ended_since() {
+    let (mut s, offer) = offer_in_a_newcomer();
+    s.arm_in(&[0, 1, 2], 0, true);
+    s.cut.insert(GroupId(2));
+    s.run_for(12_000);
+    [0, 1].into_iter().for_each(|founder| s.disarm_in(founder));
+    s.run_for(1_000);
+    assert_eq!(s.closed(offer), None);
+    s.cut.clear();
+    s.run_for(15_000);
+    s.finish();
+    assert!(s.closed(offer).is_some(), "the switch had lapsed in three founders at once");
+}
+
+#[test]
+fn an_arming_that_is_signed_for_an_older_broker_covers_a_newcomer_only_if_it_was_to() {
+    for is_for_all in [true, false] {
+        let arm = |s: &mut Script| {
+            for group in ALL.map(GroupId) {
+                let arming = Action::CancelAllAfter { after_ms: Some(8_000) };
+                let mut request = s.request(0, group, vec![arming]);
+                request.extras.extend(is_for_all.then_some((0, Extra::AllAssets)));
+                let older = request.for_previous_format();
+                assert!(older.first_rules() < Rules::NEWEST && older.within_limits());
+                assert_eq!(s.submit(0, &older), request.id_at(0));
+            }
+        };
+        assert_eq!(is_covered(arm, |_| {}), is_for_all);
+    }
+}
+
+/// journal/bugs/watchdogs-switch-misses-joined-asset.md
+#[test]
+#[should_panic(expected = "the offer stays")]
+fn known_issue_a_switch_that_format_6_has_armed_covers_a_newcomer() {
+    let arm = |s: &mut Script| {
+        s.arm_in(&ALL, 0, true);
+        // Format 6 exports no such row.
+        let is_its = |row: &Row| !matches!(row, Row::SwitchForAllAssets { .. });
+        s.groups.iter_mut().for_each(|it| it.import_some(|row| Some(row).filter(is_its)));
+    };
+    assert!(is_covered(arm, |_| {}), "the offer stays");
+}
+
+/// journal/bugs/watchdogs-switch-misses-joined-asset.md
+#[test]
+#[should_panic(expected = "the offer stays")]
+fn known_issue_a_keys_switch_covers_a_newcomer_where_it_has_no_grant() {
+    let arm = |s: &mut Script| {
+        s.grant_in(&ALL);
+        s.arm_in(&ALL, 1, true);
+    };
+    assert!(is_covered(arm, |_| {}), "the offer stays");
 }
 
 /// journal/bugs/watchdogs-switch-misses-joined-asset.md

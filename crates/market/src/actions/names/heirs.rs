@@ -5,11 +5,11 @@
 //! apart from the first order's, which a retry of that one must still get.
 
 use crate::actions::Ended;
-use crate::actions::names::{Fingerprint, Lapsing, Name, Named, Names};
+use crate::actions::names::{Lapsing, Name, Named, Names};
 use crate::rows::Term;
 use crate::tables::Key;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
-use harbourline_types::{Account, ClientId, Millis, Reason};
+use harbourline_types::{Account, ClientId, Fingerprint, Millis, Reason};
 
 /// Replacements under one id that may be under way at once.
 const LONGEST_CHAIN: usize = 16;
@@ -37,11 +37,16 @@ impl Names {
 
     /// The latest order under `name`, even if it is over.
     pub fn bearer(&self, name: Name, now: Millis) -> Option<Key> {
-        let first = || self.open.called(&name).map(|named| named.key);
-        self.heir(name, now).or_else(first).or_else(|| Some(self.ended(name, now)?.ended.key))
+        self.heir(name, now).or_else(|| Some(self.first_bearer(name, now)?.0))
     }
 
-    /// The same, if that has inherited it.
+    /// The order that first took `name`, even if it is over, with the fingerprint that is kept of it.
+    pub fn first_bearer(&self, name: Name, now: Millis) -> Option<(Key, Fingerprint)> {
+        let open = self.open.called(&name).map(|named| (named.key, named.action));
+        open.or_else(|| self.ended(name, now).map(|over| (over.ended.key, over.action)))
+    }
+
+    /// The latest order under `name`, if that has inherited it.
     pub fn heir(&self, name: Name, now: Millis) -> Option<Key> {
         let open = self.heirs.all_called(name).max_by_key(|heir| heir.generation);
         open.map(|heir| heir.key).or_else(|| {

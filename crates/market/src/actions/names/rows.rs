@@ -1,7 +1,8 @@
 //! Client ids as the rows of an upgrade (V3).
 
-use crate::actions::names::{Fingerprint, Lapsing, Name, Named, Names};
+use crate::actions::names::{Lapsing, Name, Named, Names};
 use crate::rows::{OpenIdRow, Row, Term};
+use harbourline_types::Fingerprint;
 use harbourline_types::{ActionId, GroupId};
 
 impl Names {
