@@ -1,6 +1,6 @@
 # A market order's repeat is misjudged
 
-**Three are fixed, and one is open.**
+**Fixed.**
 
 **Found by** an independent test of the JavaScript package and the command line.
 
@@ -14,6 +14,18 @@ A market order is priced anew at each try, so the ledger calls its repeat anothe
 
 **Test.** "a market order's repeat is known in a list and at a price that it cannot pay, and another cost is no repeat", in `calls.test.js`.
 
-## Open
+## By its id alone
 
-After two lost answers, `resolve` of the second try's id says `client_id_used`. It has only the id, and the signed action does not say that it was a market order. Ignoring the price of every ioc would give one limit order another's answer, so the store must keep the call's terms. The error's `id` is the first try's, and resolving that gives the answer.
+After two lost answers, `resolve` of the second try's id said `client_id_used`. It has only the id, and the signed action does not say that it was a market order.
+
+| Option | Verdict |
+|---|---|
+| Ignore the price of every ioc, and give the first answer | Gives one limit order another's answer. |
+| Keep the call's terms in the store | Exact, but still wrong for a caller that has only an error's `id`. |
+| Say that it may be a retry (chosen) | True with or without a store. It costs one more `resolve`. |
+
+So if the two orders differ only in what the book could explain, the error is `duplicate`, with `mightRun` and the first try's id. **Test.** "after two lost answers, a market order's retry is not called another action", in `faults.test.js`.
+
+## A cost of nothing
+
+On an empty book a buy by cost was signed for one lot at one tick, even if it could not pay for that: `--spend 0` sent an order. It is now refused as with any other book.

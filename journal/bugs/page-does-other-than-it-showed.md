@@ -12,4 +12,4 @@
 
 **Tests.** "an account is shown with its checksum, so a slip in it is refused" in `calls.test.js`. "a market order keeps to the worst price that was shown, though the book moves during a question" and "Back stops an edit that still waits for the book" in `page.test.js`.
 
-**Not looked into.** Where a comma marks decimals, the page reads `60.000` as 60, since it also takes a point. The check of a price against the book catches only a sell.
+**A point that marks thousands.** Where a comma marks decimals, the page read `60.000` as 60, since it also takes a point. It now refuses a number that can be read both ways, and shows and fills in its own with a comma. Refusing every point would have stopped `0.5`, which many there type. **Test.** "where a comma marks decimals, a point that may mark thousands is refused".

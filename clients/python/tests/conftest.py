@@ -82,6 +82,11 @@ def start_dev(folder: Path, *flags: str) -> Iterator[Dev]:
             process.send_signal(signal.SIGINT)
 
 
+@pytest.fixture(autouse=True)
+def own_state(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+
+
 @pytest.fixture(scope="module")
 def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Dev]:
     with start_dev(tmp_path_factory.mktemp("dev") / "network") as running:

@@ -149,3 +149,26 @@ async def test_an_edit_with_an_id_of_its_own_runs_once_whatever_has_happened_sin
     assert await edit("first", 1010) == first
     with pytest.raises(ccxt.OrderNotFound):
         await edit("third", 1030)
+
+
+async def test_an_edit_with_no_answer_is_known_after_a_restart_though_the_order_has_changed(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    async def edit(**options: Any) -> Any:
+        settings = ccxt_config(dev, owner, **options) | {"timeout": 4000 if options else 30_000}
+        async with harbourline.ccxt.pro.harbourline(settings) as bot:
+            return await bot.edit_order_with_client_order_id(
+                "ask", MARKET, "limit", "sell", 1, 1010
+            )
+
+    owner = await trader()
+    await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    liar.lie = lambda answer: None if "answers" in answer else answer
+    with pytest.raises(ccxt.RequestTimeout):
+        await edit(brokers=[liar.url])
+    first = await owner.fetch_open_order("ask", MARKET)
+    await owner.reduce_order(first.id, MARKET, "0.5")
+    assert (first.price, (await edit())["id"]) == (1010, first.id)
+    assert (await owner.fetch_open_order("ask", MARKET)).amount == 0.5
+    # That call had its answer, so the next is a new edit.
+    assert (await edit())["id"] != first.id

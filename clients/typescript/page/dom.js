@@ -136,9 +136,18 @@ const USES_COMMA = (1.5).toLocaleString().includes(",");
 /** What is typed, with a point for a decimal comma where that is the custom. Nothing else is guessed. */
 export const typed = (/** @type {HTMLInputElement} */ { value }) => (USES_COMMA && !value.includes(".") ? value.replace(",", ".") : value).trim();
 
+/** Throws if a point in one of these may as well mark thousands. */
+export function refuseAmbiguous(/** @type {HTMLInputElement[]} */ ...inputs) {
+  const text = inputs.map((it) => it.value.trim()).find((it) => USES_COMMA && /^[1-9]\d{0,2}\.\d{3}$/.test(it));
+  if (text) throw new Error(`${text} can be read in two ways; write ${text.replace(".", "")} or ${text.replace(".", ",")}`);
+}
+
+/** A decimal as the user would type it. */
+export const asTyped = (/** @type {string} */ decimal) => (USES_COMMA ? decimal.replace(".", ",") : decimal);
+
 /** An exact decimal with its thousands apart. */
 export const figure = (/** @type {string | null | undefined} */ decimal) =>
-  decimal?.replace(/^-?\d{4,}/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, USES_COMMA ? "\u202f" : ",")) ?? "–";
+  decimal ? asTyped(decimal).replace(/^-?\d{4,}/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, USES_COMMA ? "\u202f" : ",")) : "–";
 
 /** A decimal's rough value, for drawing and comparing only. */
 export function roughly(/** @type {string} */ decimal) {

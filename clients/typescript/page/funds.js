@@ -2,7 +2,7 @@
 
 /** @import { Asset, Balance } from "../types/index.js" */
 /** @import { Scene } from "./live.js" */
-import { button, byId, dialog, el, fact, field, figure, fill, row, table, together, typed } from "./dom.js";
+import { asTyped, button, byId, dialog, el, fact, field, figure, fill, refuseAmbiguous, row, table, together, typed } from "./dom.js";
 import { every, follow, on, persist, refresher, tell } from "./live.js";
 import { report } from "./notices.js";
 import { isNoRepeat } from "./ticket.js";
@@ -24,10 +24,11 @@ function deposit({ client, config }, { symbol, reserve }) {
 
 /** @type {(scene: Scene, asset: Asset, free: () => string | undefined, isToIssuer: boolean) => Promise<unknown>} */
 function pay({ client }, { symbol: asset }, free, isToIssuer) {
-  const amount = field("Amount", { inputMode: "decimal", required: true }, button("Max", () => (amount.input.value = free() ?? ""), "link"));
+  const amount = field("Amount", { inputMode: "decimal", required: true }, button("Max", () => (amount.input.value = asTyped(free() ?? "")), "link"));
   const [to, memo] = [field("To account", { required: true }), field("Reference", {})];
   const note = isToIssuer ? `It goes to ${asset}'s issuer, who pays it out. Give the reference that the issuer has told you to.` : "A transfer cannot be undone.";
   const submit = async (/** @type {() => boolean} */ isOpen) => {
+    refuseAmbiguous(amount.input);
     const payment = { asset, amount: typed(amount.input), memo: memo.input.value.trim() || undefined };
     const payee = to.input.value.trim();
     const title = `${isToIssuer ? "Withdraw" : "Send"} ${figure(payment.amount)} ${asset}`;

@@ -2,7 +2,7 @@
 
 /** @import { Order, Orders } from "../types/index.js" */
 /** @import { Scene } from "./live.js" */
-import { button, byId, dialog, el, empty, field, figure, fill, moment, roughly, row, sentence, sideOf, table, together, typed } from "./dom.js";
+import { asTyped, button, byId, dialog, el, empty, field, figure, fill, moment, refuseAmbiguous, roughly, row, sentence, sideOf, table, together, typed } from "./dom.js";
 import { every, on, refresher, tell } from "./live.js";
 import { describeCancel, describeOrder, report } from "./notices.js";
 import { isMeant } from "./ticket.js";
@@ -16,10 +16,11 @@ const nameOf = (/** @type {Order} */ it) => `${it.side} ${figure(it.amount)} ${i
 
 /** @type {(scene: Scene, order: Order) => Promise<unknown>} */
 function edit({ client }, order) {
-  const price = field("Price", { value: order.price, inputMode: "decimal" });
-  const amount = field("Amount", { value: order.amount, inputMode: "decimal" });
+  const price = field("Price", { value: asTyped(order.price), inputMode: "decimal" });
+  const amount = field("Amount", { value: asTyped(order.amount), inputMode: "decimal" });
   const note = "The amount includes what has filled. A smaller amount keeps the order's place in the queue, and any other change does not.";
   const submit = async (/** @type {() => boolean} */ isOpen) => {
+    refuseAmbiguous(price.input, amount.input);
     const { id, market, side } = order;
     const asked = { market, side, price: typed(price.input), amount: typed(amount.input), timeInForce: order.timeInForce ?? undefined };
     const [movesPrice, growth] = [roughly(asked.price) !== roughly(order.price), roughly(asked.amount) - roughly(order.amount)];

@@ -3,7 +3,7 @@
 /** @import { Client, NewOrder, OrderBook, Preview, TimeInForce } from "../types/index.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Scene } from "./live.js" */
-import { button, byId, control, dialog, el, fact, figure, fill, mean, money, placesOf, roughly, sentence, typed } from "./dom.js";
+import { asTyped, button, byId, control, dialog, el, fact, figure, fill, mean, money, placesOf, refuseAmbiguous, roughly, sentence, typed } from "./dom.js";
 import { on, refresher } from "./live.js";
 import { describeOrder, report, unacknowledged } from "./notices.js";
 
@@ -62,6 +62,8 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
     ...(isMarket() ? { slippage: Number(control("slippage").value) } : { price: typed(price), timeInForce: /** @type {TimeInForce} */ (control("lasting").value) }),
   });
 
+  const previewOf = async (/** @type {NewOrder} */ asked) => (check(), client.previewOrder({ order: asked }));
+  const check = () => refuseAmbiguous(amount, ...(isMarket() ? [] : [price]));
   const isAsTyped = (/** @type {NewOrder} */ asked) => JSON.stringify(asked) === JSON.stringify(order());
 
   /** @type {(asked: NewOrder, preview: Preview) => Child[]} */
@@ -88,7 +90,7 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
       const asked = order();
       if (!typed(amount) || asked.price === "") return { asked, parts: [] };
       const failed = (/** @type {unknown} */ error) => [el("p", "bad", sentence(error))];
-      return client.previewOrder({ order: asked }).then(
+      return previewOf(asked).then(
         (preview) => ({ asked, preview, parts: describe(asked, preview) }),
         (error) => ({ asked, parts: failed(error) }),
       );
@@ -118,7 +120,8 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
     if (free === undefined) return;
     const available = shareOf(free, percent);
     try {
-      amount.value = isByCost() ? available : ((await client.previewOrder({ order: order(market.amountStep), available })).mostAmount ?? "");
+      if (!isMarket()) refuseAmbiguous(price);
+      amount.value = asTyped(isByCost() ? available : ((await client.previewOrder({ order: order(market.amountStep), available })).mostAmount ?? ""));
       refresh();
     } catch (error) {
       fill(byId("preview"), el("p", "bad", typed(price) || isMarket() ? sentence(error) : "Give a price first."));
@@ -128,6 +131,7 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
   const send = async () => {
     const asked = order();
     if (!typed(amount) || asked.price === "") throw new Error(typed(amount) ? "give a price" : "give an amount");
+    check();
     const atMarket = isMarket();
     const seen = atMarket && shown?.preview?.best && isAsTyped(shown.asked) ? shown.preview : undefined;
     const latest = await client.previewOrder({ order: asked }).catch(async (error) => {
@@ -163,15 +167,15 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
 
   if (form.dataset.market !== market.name) price.value = amount.value = "";
   form.dataset.market = market.name;
-  [price.placeholder, amount.placeholder] = [`steps of ${market.priceStep}`, "0"];
+  [price.placeholder, amount.placeholder] = [`steps of ${asTyped(market.priceStep)}`, "0"];
   byId("price-unit").textContent = market.quote;
   const was = unit.value || "amount";
   fill(unit, new Option(market.base, "amount"), new Option(market.quote, "cost"));
   unit.value = was;
   fill(byId("shares"), ...SHARES.map((it) => button(it === 100 ? "Max" : `${it}%`, () => takeShare(it))));
-  on("price", signal, (picked) => ((price.value = picked), refresh()));
+  on("price", signal, (picked) => ((price.value = asTyped(picked)), refresh()));
   on("book", signal, (/** @type {OrderBook} */ latest) => {
-    if (!book && !price.value && document.activeElement !== price) price.value = (side() === "buy" ? latest.bids : latest.asks)[0]?.price ?? "";
+    if (!book && !price.value && document.activeElement !== price) price.value = asTyped((side() === "buy" ? latest.bids : latest.asks)[0]?.price ?? "");
     book = latest;
     if (typed(amount)) refresh();
   });

@@ -32,7 +32,7 @@ export async function publish(context, genesis, config, encoding = "br") {
 
 /** Opens a page, and fails the test on a script error, a breach of the policy or an outside request. */
 export async function open(context, browser, url, device = DESKTOP) {
-  const [profile, faults] = [await browser.newContext({ ...device, locale: "en-GB" }), []];
+  const [profile, faults] = [await browser.newContext({ locale: "en-GB", ...device }), []];
   profile.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 60_000));
   profile.on("weberror", (error) => faults.push(error.error().stack));
   profile.on("console", (message) => /Content Security|Trusted/.test(message.text()) && faults.push(message.text()));

@@ -245,8 +245,13 @@ test("bad input is named, and nothing is signed for it", async (context) => {
     [buy("0.1", NaN), /price is NaN/],
     [buy("0.1", undefined, { slippage: 1 }), /such as 0.01 for 1%/],
     [{ market, side: "sell", cost: "100" }, /only a buy/],
+    [{ market: "GOLD/BTC", side: "buy", cost: "0" }, /does not pay for the smallest size/],
   ]) {
     await assert.rejects(client.createOrder(order), { code: "bad_request", mightRun: false, message });
+  }
+  const key = (await harbourline.signerOf(harbourline.newSecret())).publicKey;
+  for (const [call, params] of [["cancelAllOrdersAfter", { afterMs: 60_000 }], ["revokeKey", { key }], ["grantKey", { key }], ["fetchBalance", {}]]) {
+    await assert.rejects(client[call]({ ...params, assets: [] }), { code: "bad_request", message: /at least one asset/ });
   }
   assert.deepEqual(signed, []);
   const connect = (options) => harbourline.connect({ genesis: net.genesis, brokers: net.urls, ...options });

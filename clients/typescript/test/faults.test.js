@@ -67,6 +67,45 @@ test("a program that is killed learns what became of each order, and none runs t
   await assert.rejects(bob.resolve({ id: lost.id }), { code: "forgotten", mightRun: false });
 });
 
+test("after two lost answers, a market order's retry is not called another action", async (context) => {
+  const [alice, link, store] = [await clientOf(context, net, net.secret("alice")), await relay(context, net.urls[1]), new Map()];
+  const [gold, key] = [{ market: "GOLD/EUR", amount: "1" }, await harbourline.signerOf(net.secret("carol"))];
+  await alice.createOrders({ orders: ["2000", "2010"].map((price) => ({ ...gold, side: "sell", price })) });
+  const signer = { publicKey: key.publicKey, sign: (message, actions) => ((link.cut.down ||= actions.length > 0), key.sign(message)) };
+  const carol = await clientOf(context, net, net.secret("carol"), { store });
+  for (const count of [1, 2]) {
+    const doomed = await clientOf(context, net, undefined, { brokers: [link.url], store, signer });
+    doomed.createOrder({ ...gold, side: "buy", clientId: "gold" }).catch(() => {});
+    await until("it has run", async () => {
+      const sent = (await carol.unfinished())[count - 1];
+      return sent && (await carol.fetchFate({ id: sent.id })).fate === "answered";
+    });
+    doomed.close();
+    link.mend();
+  }
+  const [first, retry] = await carol.unfinished();
+  assert.notEqual(first.text, retry.text);
+  await assert.rejects(carol.resolve({ id: retry.id }), { code: "duplicate", id: first.id, mightRun: true });
+  assert.equal((await carol.resolve({ id: first.id })).status, "filled");
+
+  const other = { ...gold, side: "buy", price: "1000", clientId: "gold" };
+  const signed = [];
+  const watched = await carol.as({ signer: { ...key, sign: (message, actions) => (signed.push(...actions), key.sign(message)) } });
+  await assert.rejects(watched.createOrder(other), { code: "client_id_used" });
+  await assert.rejects(carol.resolve({ id: signed[0].id }), { code: "client_id_used", mightRun: false });
+});
+
+test("a page from elsewhere cannot use the trader's own program", async () => {
+  const status = (origin, host) =>
+    new Promise((resolve) => {
+      const socket = new WebSocket(`${net.page.replace("http", "ws")}/core`, { origin, headers: host && { host } });
+      socket.on("open", () => (socket.close(), resolve(101))).on("unexpected-response", (_, response) => resolve(response.destroy().statusCode));
+    });
+  const { origin, port } = new URL(net.page);
+  const tries = [[undefined], [origin], [`http://localhost:${port}`], ["https://other.example"], ["null"], [`http://other.example:${port}`, `other.example:${port}`]];
+  assert.deepEqual(await Promise.all(tries.map((it) => status(...it))), [101, 101, 101, 403, 403, 403]);
+});
+
 test("an order for a frozen group is called neither done nor failed, until it is", async (context) => {
   const bob = await clientOf(context, net, net.secret("bob"));
   await bob.createOrder(ioc);

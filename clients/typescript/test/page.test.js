@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { PHONE, importKey, launch, open, photograph, place, press, publish, saved, shows, tab, write } from "./browser.js";
+import { DESKTOP, PHONE, importKey, launch, open, photograph, place, press, publish, saved, shows, tab, write } from "./browser.js";
 import { clientOf, harbourline } from "./installed.js";
 import { Dev, relay, until } from "./networks.js";
 
@@ -30,7 +30,7 @@ async function customer(context, { brokers = net.urls.slice(1, 4), device, confi
   await Promise.all([["BTC", "1"], ["EUR", "100000"]].map(([asset, amount]) => bank.transfer({ asset, amount, to: client.account })));
   const page = await open(context, browser, await publish(context, net.genesis, { brokers, ...config }), device);
   await importKey(page, secret);
-  await shows(page, "#available", "100,000.00 EUR");
+  await shows(page, "#available", /100.000.00 EUR/);
   return { page, client };
 }
 
@@ -140,6 +140,23 @@ test("a mistyped price is queried, a double click acts once, and a post-only ord
   await page.dblclick("#submit", { delay: 60 });
   await notice(page, "Filled 0.010");
   assert.deepEqual([await tradesOf(client), await page.inputValue("#amount")], [1, ""]);
+});
+
+test("where a comma marks decimals, a point that may mark thousands is refused", async (context) => {
+  await quote(context);
+  const { page, client } = await customer(context, { device: { ...DESKTOP, locale: "de-DE" } });
+  await place(page, "buy", "0,5", "50.000");
+  await shows(page, "#preview", "write 50000 or 50,000");
+  assert.deepEqual((await client.fetchOpenOrders()).orders, []);
+  await place(page, "sell", "1,000", "70000");
+  await rows(page, "open").waitFor();
+  // What the page fills in itself is never in doubt.
+  await press(page, "Edit", "#open");
+  await page.locator("dialog").getByLabel("Price").fill("71000");
+  await press(page, "Change the order", "dialog");
+  await until("it has moved", async () => (await client.fetchOpenOrders()).orders[0]?.price === "71000");
+  assert.equal((await client.fetchOpenOrders()).orders[0].amount, "1.000");
+  await client.cancelAllOrders();
 });
 
 test("after a lost answer and a reload the page says what became of the order, and asks before another", async (context) => {

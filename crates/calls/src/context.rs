@@ -201,6 +201,9 @@ impl Context {
     }
 
     pub async fn assets(&self, symbols: &[String]) -> Result<Vec<GroupId>> {
+        if symbols.is_empty() {
+            return Err(bad("name at least one asset, or leave `assets` out for all"));
+        }
         let mut groups = Vec::new();
         for symbol in symbols {
             groups.push(self.client.find_asset(symbol).await?);

@@ -2,7 +2,7 @@
 
 use crate::answers::{Answer, Outcome, Placed};
 use crate::context::{Context, lock, parse, parse_some};
-use crate::failure::{Code, Result, bad};
+use crate::failure::{Code, Failure, Result, bad};
 use crate::orders::Receipt;
 use crate::shapes::Side;
 use crate::table::Stream;
@@ -233,6 +233,29 @@ impl NewOrder {
             Some(_) => Err(error),
             None => Err(Error::Delayed { id: first.id, delay: harbourline_client::Delay::Pruned }),
         }
+    }
+}
+
+/// What a used client id means for an action that is known only by its id. Nothing signed says that it
+/// was a market order, so it is another action only if it differs in more than the book could explain.
+pub async fn unless_market_order(cx: &Context, error: Error) -> Failure {
+    let Error::ClientIdUsed { first, answer } = &error else { return cx.failure(error) };
+    let mut again = (**answer).clone();
+    _ = cx.client.add_request(&mut again).await;
+    let again = match again.facts.signed.map(|it| it.action) {
+        Some(Action::Place(order)) => Some(order),
+        Some(_) => return cx.failure(error),
+        None => None,
+    };
+    let fits = |it: &Order| pricing::may_be_same_market_order(it, again.as_ref().unwrap_or(it));
+    match NewOrder::unless_repeat(cx, error.clone(), fits).await {
+        Ok(_) => {
+            let why = format!(
+                "it did not run, but {first} has its client id and may be its first try at another price; resolve that"
+            );
+            Code::Duplicate.because(why).about(*first, true)
+        }
+        Err(error) => cx.failure(error),
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::answers::{Acknowledged, Answer, Outcome, Placed, TakenBack, Transferred};
 use crate::context::{Context, parse, parse_some};
 use crate::failure::{Code, Result, bad};
-use crate::placing::{Fee, NewOrder, fee_of};
+use crate::placing::{Fee, NewOrder, fee_of, unless_market_order};
 use crate::shapes::{ById, Side};
 use futures_util::future::{join_all, try_join_all};
 use harbourline_client::{self as client, Edit, Error, Options, SubmitError};
@@ -411,6 +411,7 @@ pub async fn resolve(cx: &Context, ById { id }: ById) -> Result<Answer> {
         Err(Error::Invalid(why)) if why != SubmitError::UnknownGroup => {
             Err(Error::Unresolved(id).into())
         }
+        Err(error @ Error::ClientIdUsed { .. }) => Err(unless_market_order(cx, error).await),
         outcome => cx.show(outcome).await,
     }
 }

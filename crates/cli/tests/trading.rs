@@ -672,6 +672,7 @@ fn an_offline_order_is_told_to_cite_a_height_and_an_offline_stop_needs_none() {
 fn a_mistyped_price_is_refused_and_a_market_order_keeps_to_its_slippage_and_its_cost() {
     let dev = Dev::start();
     let slip = "sell BTC/EUR 0.1 50000 --client-id early";
+    dev.fails("carol", "buy BTC/EUR --spend 0", "does not pay for the smallest size");
     let early = dev.id("carol", slip);
     dev.text("carol", &format!("cancel {early}"));
     for order in ["buy BTC/EUR 0.1 59000", "sell BTC/EUR 0.1 60000", "sell BTC/EUR 1 70000"] {

@@ -1,6 +1,8 @@
 //! What an order would cost against a book, and the limit that stands for a market order.
 
-use harbourline_types::{Atoms, Fee, Level, Limit, Lots, MarketId, Order, Pair, Side, Ticks};
+use harbourline_types::{
+    Atoms, Fee, Level, Limit, Lots, MarketId, Order, Pair, Side, Ticks, TimeInForce,
+};
 
 /// A market order's default, as a fraction of the best price.
 pub const SLIPPAGE: f64 = 0.01;
@@ -57,12 +59,10 @@ impl MarketOrder {
             (Side::Buy, None) => 1,
             (Side::Sell, None) => (Atoms::MAX / 2 / pair.tick / lots.max(1)).max(1),
         };
-        match (quantity, best) {
-            (Quantity::Cost(cost), Some(_)) => match most_lots(pair, (side, price), fee, cost) {
-                0 => Err(Unpriced::TooLittle),
-                lots => Ok(Limit { market, side, price, lots }),
-            },
-            _ => Ok(Limit { market, side, price, lots }),
+        let Quantity::Cost(cost) = quantity else { return Ok(Limit { market, side, price, lots }) };
+        match most_lots(pair, (side, price), fee, cost) {
+            0 => Err(Unpriced::TooLittle),
+            most => Ok(Limit { market, side, price, lots: best.map_or(lots, |_| most) }),
         }
     }
 }
@@ -77,6 +77,14 @@ pub fn is_same_market_order(first: &Order, again: &Order, pair: Pair, cost: Opti
         Some(cost) => most_lots(pair, (Side::Buy, price), again.fee, cost),
     };
     *first == Order { limit: Limit { price, lots, ..again.limit }, ..again.clone() }
+}
+
+/// The same where the call's terms are lost, so that two costs cannot be told apart.
+pub fn may_be_same_market_order(first: &Order, again: &Order) -> bool {
+    let lots = if first.limit.side == Side::Buy { first.limit.lots } else { again.limit.lots };
+    let limit = Limit { price: first.limit.price, lots, ..again.limit };
+    matches!(first.tif, TimeInForce::Ioc | TimeInForce::Fok)
+        && *first == Order { limit, expires_at: first.expires_at, ..again.clone() }
 }
 
 /// What an order locks, in the asset that it gives (O2).

@@ -5,7 +5,7 @@
 
 use axum::Router;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::http::header;
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::routing::get;
 use harbourline_calls::Session;
 use harbourline_client::{Client, Config};
@@ -49,10 +49,20 @@ pub fn spawn(founding: (Arc<Genesis>, &Path), config: Config, port: u16) -> io::
         router = router.route(if path == "/page/index.html" { "/" } else { path }, file);
     }
     let network = (founding.0.clone(), config.clone());
-    let core = async |upgrade: WebSocketUpgrade| {
-        upgrade.on_upgrade(async |it| _ = converse(it, network).await)
+    let core = async |headers: HeaderMap, upgrade: WebSocketUpgrade| match is_local(&headers) {
+        true => Ok(upgrade.on_upgrade(async |it| _ = converse(it, network).await)),
+        false => Err((StatusCode::FORBIDDEN, "only a page on this machine may use this program")),
     };
     harbourline_api::spawn_own(founding, config, port, router.route("/core", get(core)))
+}
+
+/// A browser lets any site open a socket here, but says which it is. Other programs name none. `Host`
+/// proves nothing, since a site can point its own name at loopback.
+fn is_local(headers: &HeaderMap) -> bool {
+    headers.get(header::ORIGIN).is_none_or(|origin| {
+        let origin = Uri::try_from(origin.as_bytes()).unwrap_or_default();
+        matches!(origin.host(), Some("127.0.0.1" | "localhost" | "[::1]"))
+    })
 }
 
 /// Each tab has a client of its own, as it would in a browser.

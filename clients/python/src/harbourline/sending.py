@@ -205,10 +205,6 @@ class Sender:
                 return self.unsent(item[0], name.text, outcome)
         return outcome
 
-    def is_unknown(self, group: int, client_id: str) -> bool:
-        """Whether a try under `client_id` has been sent, and has no outcome."""
-        return Name(self._owner, self.signer, group, client_id) in self._tries
-
     def named_order(self, id: wire.Id) -> wire.NamedOrder | None:
         """The client id and terms of an order that this key has sent, if it may be a retry."""
         return self._tries.named_order(id, (self._owner, self.signer))

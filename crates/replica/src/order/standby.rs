@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use harbourline_types::{
-    Bytes, Extract, GroupId, Header, Input, Micros, QUORUM, Seat, SignedHeader, Word,
+    Bytes, Extract, GroupId, Header, Input, Micros, PeerId, QUORUM, Seat, SignedHeader, Word,
 };
 
 use super::{Order, Round, Seats};
@@ -45,6 +45,7 @@ struct Checked {
 
 struct Unchecked {
     extract: Extract,
+    from: PeerId,
     /// The round that should join its words, and when to give up on that.
     round: EpochRound,
     until: Micros,
@@ -59,6 +60,8 @@ pub struct Standby {
     /// All that have had words, waiting or not, each with the last round that may join those in time.
     expected: VecDeque<(EpochRound, Outline)>,
     bytes: usize,
+    /// Who sent those that proved to be forged.
+    forgers: Vec<PeerId>,
 }
 
 fn indices(records: &[(u32, Bytes)]) -> impl Iterator<Item = &u32> + Clone {
@@ -128,7 +131,12 @@ fn would_make(words: &[&Word], extract: &Extract) -> bool {
 
 impl Order {
     /// Takes an unchecked certificate that has had words, unless they are unlikely to make it needless.
-    pub fn stand_by(&mut self, cx: &mut Context, extract: Extract) -> Option<Extract> {
+    pub fn stand_by(
+        &mut self,
+        cx: &mut Context,
+        from: PeerId,
+        extract: Extract,
+    ) -> Option<Extract> {
         let (group, now) = (extract.header.header.group, cx.now.monotonic);
         if !self.standby.has_room() || !self.is_in_step_between_sites(cx) {
             return Some(extract);
@@ -144,8 +152,12 @@ impl Order {
         let until = now + LONGEST_WAIT * self.round_trip(cx);
         cx.wake_at(until);
         self.standby.bytes += size(&extract);
-        self.standby.unchecked.push_back(Unchecked { extract, round, until });
+        self.standby.unchecked.push_back(Unchecked { extract, from, round, until });
         None
+    }
+
+    pub fn take_forgers(&mut self) -> Vec<PeerId> {
+        std::mem::take(&mut self.standby.forgers)
     }
 
     /// Whether the words of `group` have lately all been joined in time.
@@ -161,7 +173,7 @@ impl Order {
 
     fn review_unchecked(&mut self, cx: &mut Context) {
         let at = self.position.at();
-        while let Some(Unchecked { extract, .. }) =
+        while let Some(Unchecked { extract, from, .. }) =
             self.standby.unchecked.pop_front_if(|it| it.round <= at || cx.is_due(it.until))
         {
             self.standby.bytes -= size(&extract);
@@ -172,6 +184,8 @@ impl Order {
             let input = Input::Stream(extract);
             if cx.verifier.all_valid([&input]) {
                 self.queue_certificate(cx, input, Urgency::Urgent);
+            } else {
+                self.standby.forgers.push(from);
             }
         }
         let standby = &mut self.standby;

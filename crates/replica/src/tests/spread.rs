@@ -93,6 +93,10 @@ fn r1_a_slow_sync_holds_no_signature_for_long() {
     assert!(certify.count > 20 && certify.percentile(90) < HOP + 20 * MS, "{certify:?}");
 }
 
+fn sender() -> harbourline_types::PeerId {
+    harbourline_types::PeerId::new(GroupId(1), harbourline_types::Seat::ALL[0])
+}
+
 /// Another group's next commit, whose words go to `seats`, and whose certificate follows a hop later.
 /// Says whether seat 0 left that unchecked.
 fn hear_commit(world: &mut World, height: u64, seats: &[usize], is_forged: bool) -> bool {
@@ -111,7 +115,7 @@ fn hear_commit(world: &mut World, height: u64, seats: &[usize], is_forged: bool)
         extract.records[0].1 = vec![0].into();
     }
     let now = Now { monotonic: world.now, wall: wall(world.now) };
-    world.processes[0].replica.as_mut().unwrap().stand_by(extract, now).is_none()
+    world.processes[0].replica.as_mut().unwrap().stand_by(sender(), extract, now).is_none()
 }
 
 #[test]
@@ -134,6 +138,7 @@ fn r7_a_certificate_waits_unchecked_only_while_words_are_enough() {
     let waits = (0..40).position(|_| hear(&SOUND, false).0);
     assert!(waits.is_some_and(|commits| commits > 10), "and then for a while: {waits:?}");
     assert!(matches!(hear(&[0, 1], true), (true, [2, 1, _])), "a forgery is never ordered");
+    assert_eq!(world.processes[0].replica.as_mut().unwrap().take_forgers(), [sender()]);
 }
 
 /// It was sent nothing while it rested, so nobody has withheld what it then fetches.

@@ -24,9 +24,10 @@ An order's `params` are `timeInForce`, `postOnly`, `clientOrderId`, `expiresAt`,
 - An edit keeps the order's fee unless there is an option `fee`, and its expiry unless there is a
   parameter `expiresAt`. `None` removes either.
 - An edit that gives only that name is safe to repeat: with the terms of the last edit, it gets
-  that one's answer. If two overlap, the second waits for the first. Once the order has been edited
-  or reduced again, those terms are a new edit. With the parameter `editId`, a client id for the
-  edit itself, it runs once whatever has happened since.
+  that one's answer. If two overlap, the second waits for the first. One that had no answer is noted
+  under `~/.local/state/harbourline`, so its repeat on that machine is known whatever has happened
+  since. Otherwise those terms are a new edit once the order has been edited or reduced again. With
+  the parameter `editId`, a client id for the edit itself, it runs once from any machine.
 - An order with fills that it does not list, as from before an edit, has no `cost` or `average`.
 - `cancel_orders` cancels all that it finds before it raises for the rest. `cancel_all_orders`
   returns an empty list. To cancel an order that this program has not seen takes up to 1 s more.

@@ -15,12 +15,22 @@ from typing import Any
 
 from ..brokers import EXPLAIN_AFTER, FIRST_PAUSE
 from ..client import Client, _terms_of
-from ..errors import DuplicateId, HistoryEnds, MayHaveRun, OrderNotFound, Refused, Unavailable
+from ..errors import (
+    DuplicateId,
+    HarbourlineError,
+    HistoryEnds,
+    MayHaveRun,
+    OrderNotFound,
+    OutcomeUnknown,
+    Refused,
+    Unavailable,
+)
 from ..network import Market
 from ..order_history import OrderHistory
 from ..records import Pending
 from ..results import Order, OrderChanges
 from ..wire import Reason, Side
+from .unanswered import Unanswered
 
 # It gets the old order's id, and its own client id.
 Edit = Callable[[str, str], Awaitable[Order]]
@@ -58,8 +68,7 @@ def _has_terms(order: Order, changes: OrderChanges) -> bool:
 class NamedEdits:
     def __init__(self, client: Client) -> None:
         self._client = client
-        # The order that each name stood for, while its edit may have run with no answer.
-        self._unanswered: dict[tuple[int, str], str] = {}
+        self._unanswered = Unanswered(client.network.id, client.account, client._sender._key.public)
 
     async def run(
         self,
@@ -135,14 +144,16 @@ class NamedEdits:
 
     async def _replace(self, key: tuple[int, str], old: str, edit: Edit) -> Order:
         (group, name), own_id = key, _id_for_edit_of(old)
-        self._unanswered[key] = old
+        self._unanswered.set(key, old)
         try:
-            return await self._after_rivals(name, group, own_id, partial(edit, old, own_id))
-        finally:
-            if self._client._sender.is_unknown(group, own_id):
-                self._unanswered[key] = old
-            else:
-                self._unanswered.pop(key, None)
+            new = await self._after_rivals(name, group, own_id, partial(edit, old, own_id))
+        except HarbourlineError as error:
+            # Neither of these tells what became of a try from before a restart.
+            if not isinstance(error, OutcomeUnknown | Unavailable):
+                self._unanswered.forget(key)
+            raise
+        self._unanswered.forget(key)
+        return new
 
     async def _after_rivals(
         self, name: str, group: int, own_id: str, edit: Callable[[], Awaitable[Order]]
