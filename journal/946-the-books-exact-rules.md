@@ -30,16 +30,16 @@ Otherwise Sized, and the order's step, with counted = old.picked, or 0 without c
 - Stop (after its Wait) and Revoked: for any entry that places, ends, reduces or holds an order of that owner and side, or is its Stop or Revoked.
 - A Place that would pick anything: only for an entry that HOLDS lots of an own offer that its walk would end, and not in a market with a delay.
 - A Place or Replace, unless down: for the holders of the best held offer, if its worst pick or its price to rest at is far from that, or if it never rests and would meet nothing else. A take: for those of its offer, if it would pick nothing. A Place waits up to 2 s for LATER holders too, unless they wait for it or a later entry.
-- Any other Place, and any Replace: for any entry that holds, ends or reduces an offer of its own owner's that its walk would end. Past 1,024 waiting Places, a Place does not wait.
+- Any other Place, and any Replace: for any entry that holds, ends or reduces an offer of its own owner's that its walk would end. Past 1,024 waiting Places, or while down, a Place does not wait.
 
 **Holds.** A Replace that waits, or a Place that waits for sweeps, holds from its arrival the picks of the one step that it would make then (a fok too, even if short). Any other Place only *wants* them. It holds nothing if it is post-only, has under 4.5 s to live or is a Replace behind its owner's Stop, or the market is down, or it is a Replace that would place nothing, or whose old order an earlier waiting End or Replace names.
 A Replace whose old order is still to be created by a waiting entry holds for its full signed size. When its own wait is over, or its old order has filled, it lets go; if it must then wait, it holds anew. A hold ends with its offer. Held lots are not on offer, so later orders pass them, and may rest across them.
 
 **Order of work,** after every input: a large order's next step; uncrossing, if any order is parked, or unless an order or sweep is due that arrived before the cross's later order rested; waiters whose wait is over, oldest first; new entries.
 
-**Uncrossing** (not while down; each step is a `Move::Uncrosses`): an order's *turn* is the time at which it rested, or its date if the book was then down and that is earlier, and then its rank. Of the best bid and ask on offer, the one with the later turn is the taker.
-If either rested while the book was down and the taker has never been parked, it is parked. With no cross, the parked order with the earliest turn comes back.
-Otherwise, if the taker is post-only it gets Closed(WouldTake). If they have one owner, it sets the earlier aside if it may, and else itself gets Closed(SelfTrade). Otherwise it picks at the earlier's price;
+**Uncrossing** (not while down; each step is a `Move::Uncrosses`; [1200](1200-one-rule-for-crosses.md) has the reasons): an order's *turn* is a time, and then its rank. The time is that at which it rested. If the book was then down it is its date, but no later than that, and for a bid no earlier than the last Released of a bid while up.
+If the best bid and ask on offer cross, the one with the later turn is parked. With no cross, the parked order with the earliest turn comes back. If it is then the later of a best bid and ask that cross, it is the taker, in the same step.
+If the taker is post-only it gets Closed(WouldTake). If they have one owner, it sets the earlier aside if it may, and else itself gets Closed(SelfTrade). Otherwise it picks at the earlier's price;
 consecutive picks of one taker are one Picked, up to 1,024.
 
 ## Sweeps (D15)

@@ -121,6 +121,9 @@ impl Book {
 
     fn apply(&mut self, &Arrival { ticket, ref entry, .. }: &Arrival, number: u64) {
         self.emit(Event::Released(ticket));
+        if ticket.side == Side::Buy && entry.placing().is_some() && self.state.down.is_none() {
+            self.state.last_bid_at = self.state.now;
+        }
         match entry {
             Entry::Place { order, .. } => {
                 let (named, order) = (order.named, Order::new(order, number, order.counted));
@@ -192,14 +195,14 @@ impl Book {
         let is_within = |held: Slot| {
             new.named.is_some() || new.limit.side.accepts(new.limit.price, self.orders[held].price)
         };
-        self.has_room_for(arrival)
+        self.can_wait(arrival)
             && (self.state.waiting.last_before(Subject::Owner(side, owner), number).is_some()
                 || !self.state.ties.is_empty()
                 || self.orders.best_held(side).is_some_and(is_within))
     }
 
-    fn has_room_for(&self, arrival: &Arrival) -> bool {
-        self.state.waiting.has_room() || arrival.entry.is_end()
+    fn can_wait(&self, arrival: &Arrival) -> bool {
+        self.state.waiting.has_room() && self.state.down.is_none() || arrival.entry.is_end()
     }
 
     /// An order waits for the earlier ones that hold an offer which it cannot pass, or which it would set

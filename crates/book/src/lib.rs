@@ -5,7 +5,7 @@
 //! Each call does a bounded amount of work, in this order of urgency:
 //!
 //! 1. the rest of an order that has met too many offers for one step, or of the crosses of an outage;
-//! 2. the best bid and ask, while they cross (D16), unless an earlier order's wait is over;
+//! 2. the offers that cross (D16), unless an earlier order's wait is over;
 //! 3. the entries whose wait is over, oldest first, and sweeps after all others;
 //! 4. the entries that have arrived.
 //!
@@ -96,6 +96,8 @@ struct State {
     /// The last that has passed.
     fence: u64,
     down: Option<Reason>,
+    /// When a bid last ran while the book was up. None that follows counts as earlier, though its date may be.
+    last_bid_at: Millis,
     has_delay: bool,
     /// The last number given to an arrival or as a rank.
     numbered: u64,
@@ -119,6 +121,7 @@ impl Book {
             now: 0,
             fence: 0,
             down: None,
+            last_bid_at: 0,
             has_delay: false,
             numbered: 0,
             arrivals: VecDeque::new(),
@@ -170,9 +173,13 @@ impl Book {
     }
 
     /// While there is a `reason`, nothing is picked, and an order that cannot rest is refused for it.
+    /// No plain order waits meanwhile, since its group may have answered it as saved (D18).
     pub fn set_down(&mut self, reason: Option<Reason>, now: Millis) {
         self.state.down = reason;
         self.state.waiting.wake_for_sweeps();
+        if reason.is_some() {
+            self.state.waiting.wake_plain_orders();
+        }
         self.work(now);
     }
 

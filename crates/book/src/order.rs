@@ -45,11 +45,8 @@ pub struct Order {
     pub was_passed: bool,
     /// Any other owner may take it meanwhile, since its market has a delay.
     pub stays: bool,
-    /// It came to rest while the book was down.
-    pub is_late: bool,
-    /// It is out of its queue until its turn to take, which happens only once.
+    /// It is out of its queue until its turn to take.
     pub is_parked: bool,
-    pub was_parked: bool,
 }
 
 /// Sorts a side's prices, best first.
@@ -89,8 +86,6 @@ impl Order {
             is_aside: false,
             was_passed: false,
             stays: false,
-            is_late: false,
-            was_parked: false,
             is_parked: false,
         };
         Order { expires_at: placing.expires_at.filter(|_| order.rests()).unwrap_or(NEVER), ..order }

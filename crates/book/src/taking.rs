@@ -2,7 +2,7 @@
 
 use crate::order::{Order, level};
 use crate::orders::{Slot, place};
-use crate::{Book, CALL, Event, PORTION, VISIT};
+use crate::{Book, CALL, Event, PORTION, State, VISIT};
 use harbourline_types::book::{Ending, FOK_SHARE, LARGE_FOK, Pick, Picks, Ruling, Ticket};
 use harbourline_types::{
     Account, ActionId, CloseCause, KeyMark, Lots, Millis, Reason, Side, Ticks, TimeInForce,
@@ -112,7 +112,9 @@ impl Book {
 
     /// The time from which an order counts in a cross, if it came to rest now.
     fn seniority(&self, order: &Order) -> Millis {
-        if self.state.down.is_some() { order.since.min(self.state.now) } else { self.state.now }
+        let State { down, last_bid_at, now, .. } = self.state;
+        let earliest = if order.side == Side::Buy { last_bid_at } else { 0 };
+        down.map_or(now, |_| order.since.clamp(earliest, now))
     }
 
     /// Those of `ids` that the book has, best first, and each once.
@@ -138,7 +140,6 @@ impl Book {
         };
         if ruling == Ruling::Rests && !order.is_filled() {
             (order.rank, order.since) = (self.next_number(), self.seniority(order));
-            order.is_late = self.state.down.is_some();
             self.orders.insert(*order);
         }
         self.rule(order, ruling);

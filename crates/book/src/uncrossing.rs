@@ -1,17 +1,13 @@
-//! Clears a book whose best bid and ask cross, since lots have come back or it has been down (D16).
+//! Clears a book whose offers cross, since lots have come back or it has been down (D16).
 //!
-//! The later of the two takes. Where either came to rest while the book was down, they do so in the order of
-//! their dates, as if it had been up: each is first *parked*, out of its queue, and they come back earliest first.
+//! They trade as if each had come in its turn: the earliest that crosses an earlier one takes the best of those.
+//! To find it with no search, the later of the best bid and ask is *parked*, out of its queue, until nothing
+//! crosses. The earliest that is parked then comes back, and takes at once.
 
-use crate::order::Order;
 use crate::orders::Slot;
 use crate::{Book, CALL, Event, PORTION};
 use harbourline_types::book::Ending;
 use harbourline_types::{CloseCause, Side, TimeInForce};
-
-fn must_park(later: &Order, earlier: &Order) -> bool {
-    (later.is_late || earlier.is_late) && !later.was_parked
-}
 
 impl Book {
     /// The best bid and ask, the later first, if they cross and may trade.
@@ -38,29 +34,23 @@ impl Book {
         self.orders.first_parked().filter(|_| self.state.down.is_none())
     }
 
-    /// Two that rested while the book was up need no parking, but must not pass an earlier order that is parked.
-    fn is_behind_parked(&self, (later, earlier): (Slot, Slot)) -> bool {
-        let (later, earlier) = (&self.orders[later], &self.orders[earlier]);
-        !(later.was_parked || later.is_late || earlier.is_late)
-            && self.first_parked().is_some_and(|first| self.orders[first].turn() < later.turn())
-    }
-
     pub(crate) fn uncross(&mut self) {
         self.state.looks += 1;
-        let Some((later, earlier)) = self.crossing().filter(|it| !self.is_behind_parked(*it))
-        else {
-            let slot = self.first_parked().expect("there is something to uncross");
-            if !self.close_if_dead(slot) {
-                self.emit(Event::Uncrosses);
-                self.orders.change(slot, |order| order.is_parked = false);
-            }
+        if let Some((later, _)) = self.crossing() {
+            self.emit(Event::Uncrosses);
+            return self.orders.change(later, |order| order.is_parked = true);
+        }
+        let first = self.first_parked().expect("there is something to uncross");
+        if self.close_if_dead(first) {
+            return;
+        }
+        self.emit(Event::Uncrosses);
+        self.orders.change(first, |order| order.is_parked = false);
+        let Some((later, earlier)) = self.crossing().filter(|(later, _)| *later == first) else {
             return;
         };
-        self.emit(Event::Uncrosses);
         let (taker, offer) = (self.orders[later], self.orders[earlier]);
-        if must_park(&taker, &offer) {
-            self.orders.change(later, |order| (order.was_parked, order.is_parked) = (true, true));
-        } else if taker.tif == TimeInForce::PostOnly {
+        if taker.tif == TimeInForce::PostOnly {
             self.close(later, Ending::Closed(CloseCause::WouldTake));
         } else if taker.owner != offer.owner {
             self.take_across(later);
@@ -81,8 +71,7 @@ impl Book {
                 continue;
             }
             let is_next = |&(later, earlier): &(Slot, Slot)| {
-                let maker = &self.orders[earlier];
-                later == slot && maker.owner != taker.owner && !must_park(&taker, maker)
+                later == slot && self.orders[earlier].owner != taker.owner
             };
             let Some((_, maker)) = self.crossing().filter(is_next) else { break };
             let lots = self.orders[slot].free().min(self.orders[maker].free());

@@ -166,6 +166,12 @@ impl Waiting {
         self.wake_between(Need::Sweeps, Need::Sweeps);
     }
 
+    pub fn wake_plain_orders(&mut self) {
+        let is_plain = |waiter: &Waiter| matches!(waiter.arrival.entry, Entry::Place { .. });
+        let plain = self.waiters.iter().filter(|(_, waiter)| is_plain(waiter));
+        self.due.extend(plain.take(self.orders).map(|(number, waiter)| waiter.turn(*number)));
+    }
+
     fn wake_between(&mut self, first: Need, last: Need) {
         self.wake_range((first, 0)..=(last, u64::MAX));
     }

@@ -1,12 +1,13 @@
 //! `harbourline-check`: see docs/promises.md.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Parser;
 use harbourline_checker::clients::{self, Load};
 use harbourline_checker::harness::{self, Plan, Severity};
 use harbourline_checker::log::{self, Event, Log, Outage};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 /// Checks Harbourline's promises from outside. For test networks only: anyone can derive its keys
 #[derive(Parser)]
@@ -64,13 +65,12 @@ fn outage(text: &str) -> Result<Outage> {
     Ok(Outage { from_ms: ms(from)?, to_ms: ms(to)?, groups })
 }
 
-fn check(record: &Path, outages: Vec<Outage>) -> Result<()> {
+fn check(record: &Path, outages: Vec<Outage>) -> Result<bool> {
     let mut events = log::read(record)?;
     events.extend(outages.into_iter().map(Event::Outage));
     let report = harbourline_checker::check::check(&events)?;
     print!("{report}");
-    ensure!(report.passed(), "a promise is broken");
-    Ok(())
+    Ok(report.passed())
 }
 
 fn show(record: &Path) -> Result<()> {
@@ -103,8 +103,9 @@ fn show(record: &Path) -> Result<()> {
     Ok(out.flush()?)
 }
 
-fn main() -> Result<()> {
-    match Command::parse() {
+/// Says whether every promise held.
+fn execute(command: Command) -> Result<bool> {
+    match command {
         Command::Run { mut plan, load, severity, wired } => {
             plan.options = plan.options.or((!load.plain).then_some(load.seed));
             if !severity.calm && !wired {
@@ -114,12 +115,21 @@ fn main() -> Result<()> {
             harness::run(plan, load, &record, severity, wired)?;
             check(&record, Vec::new())
         }
-        Command::Host { plan, hosts, index } => harness::host(plan, hosts, index),
+        Command::Host { plan, hosts, index } => harness::host(plan, hosts, index).map(|()| true),
         Command::Record { broker, out, load } => {
             clients::record(broker.trim_end_matches('/'), &load, &Log::create(&out)?, |_| {})
-                .map(drop)
+                .map(|_| true)
         }
         Command::Check { record, outage } => check(&record, outage),
-        Command::Show { record } => show(&record),
+        Command::Show { record } => show(&record).map(|()| true),
     }
+}
+
+fn main() -> ExitCode {
+    match execute(Command::parse()) {
+        Ok(true) => return ExitCode::SUCCESS,
+        Ok(false) => eprintln!("Error: a promise is broken"),
+        Err(error) => eprintln!("Error: {error:#}"),
+    }
+    ExitCode::FAILURE
 }

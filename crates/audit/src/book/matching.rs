@@ -19,8 +19,12 @@ pub struct Matching {
     /// Why nothing is picked.
     pub down: Option<Reason>,
     pub now: Millis,
+    /// When a bid last took effect while the book was up (D16).
+    pub last_bid_at: Millis,
     /// The order that has taken effect, while it has more to take.
     taker: Option<Offer>,
+    /// The offer that has just come back from being parked, until it has taken.
+    pub in_turn: Option<ActionId>,
     /// What has been ruled, until that is taken away.
     pub rulings: Vec<(Offer, Ruling)>,
     /// The offers that have been set aside, until their holds are cut.
@@ -48,11 +52,6 @@ pub struct Plan {
 pub fn may_end(taker: &Offer, own: &Offer) -> bool {
     let signer = taker.order.signer;
     signer == KeyMark::OWNER || signer == own.order.signer && !own.is_disowned
-}
-
-/// D16.
-fn must_park(later: &Offer, earlier: &Offer) -> bool {
-    (later.is_late || earlier.is_late) && !later.was_parked
 }
 
 fn refused(reason: Reason) -> Ending {
@@ -251,9 +250,10 @@ impl Matching {
                 None => Ruling::Ended(Ending::Ran),
             };
             if ruling == Ruling::Rests {
-                let is_late = self.down.is_some();
-                let since = if is_late { taker.order.date.min(self.now) } else { self.now };
-                self.offers.rest(Offer { since, is_late, ..taker });
+                let earliest = if taker.side() == Side::Buy { self.last_bid_at } else { 0 };
+                let since = taker.order.date.max(earliest);
+                let since = self.down.map_or(self.now, |_| since.min(self.now));
+                self.offers.rest(Offer { since, ..taker });
                 self.offers.change(&taker.id(), |_| ());
             }
             self.rulings.push((taker, ruling));
@@ -289,12 +289,15 @@ impl Matching {
         self.down.is_none() && (self.cross().is_some() || self.offers.has_parked())
     }
 
-    /// Takes a step that makes no pick, if the next is such a one.
+    /// Parks the later of a cross. With none, the earliest that is parked comes back, and may end an offer.
     pub fn uncross(&mut self) {
-        let Some([later, earlier]) = self.due_cross() else { return self.offers.unpark() };
-        if must_park(&later, &earlier) {
-            self.offers.park(&later);
-        } else if later.order.tif == TimeInForce::PostOnly {
+        self.in_turn = None;
+        if let Some([later, _]) = self.cross() {
+            return self.offers.park(&later);
+        }
+        self.in_turn = self.offers.unpark();
+        let Some([later, earlier]) = self.due_cross() else { return };
+        if later.order.tif == TimeInForce::PostOnly {
             self.end(&later.id(), Ending::Closed(CloseCause::WouldTake));
         } else if later.is_owners(&earlier) && may_end(&later, &earlier) {
             self.pass(&later, &earlier, false);
@@ -303,11 +306,8 @@ impl Matching {
         }
     }
 
-    /// A cross that needs no parking still waits for the earlier orders that are parked.
     fn due_cross(&self) -> Option<[Offer; 2]> {
-        self.cross().filter(|[later, earlier]| {
-            later.was_parked || must_park(later, earlier) || !self.offers.has_parked_before(later)
-        })
+        self.cross().filter(|[later, _]| self.in_turn == Some(later.id()))
     }
 
     /// Makes the next pick, and gives its taker and its maker with it.
@@ -315,8 +315,7 @@ impl Matching {
         let [taker, maker] = match self.taker {
             Some(taker) => [taker, *self.offers.within(&taker).next()?],
             None => self.due_cross().filter(|[later, earlier]| {
-                let may_take =
-                    !must_park(later, earlier) && later.order.tif != TimeInForce::PostOnly;
+                let may_take = later.order.tif != TimeInForce::PostOnly;
                 self.down.is_none() && may_take && !later.is_owners(earlier)
             })?,
         };
@@ -330,6 +329,7 @@ impl Matching {
 
     /// The fill of a pick has ended, with `settled` of its `lots`. The rest come back (D16).
     pub fn end_pick(&mut self, id: &ActionId, lots: Lots, settled: Lots) {
+        self.in_turn = None;
         self.change(id, |order| {
             order.unsettled = order.unsettled.saturating_sub(lots);
             if order.may_rest() {

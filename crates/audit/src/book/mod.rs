@@ -230,7 +230,9 @@ impl Book {
         wait.fence.is_some_and(|(question, _)| self.heard < question)
             || target_of(entry).is_some_and(|id| self.matching.is_aside(&id))
             || match entry {
-                Entry::Place { .. } => waiter.order().is_some_and(is_hindered),
+                Entry::Place { .. } => {
+                    self.matching.down.is_none() && waiter.order().is_some_and(is_hindered)
+                }
                 Entry::Displace { offer, .. } => self.matching.is_aside(offer),
                 Entry::Restore { offer, .. } => is_needed(offer),
                 Entry::Stop(stop)
@@ -267,11 +269,15 @@ impl Book {
 
     fn take_effect(&mut self, waiter: Waiter) -> Check {
         self.cut_holds_of_passed();
+        self.matching.in_turn = None;
         self.check_turn(&waiter)?;
         let (Ticket { side, number }, book) = (waiter.ticket, &mut self.matching);
         self.last = Some(waiter.ticket);
         if let Some(id) = waiter.order().as_ref().map(Offer::id) {
             require!(book.offers.get(&id).is_none(), AtMostOnce, "{id} enters its book twice");
+            if side == Side::Buy && book.down.is_none() {
+                book.last_bid_at = book.now;
+            }
         }
         match (&waiter.entry, waiter.order()) {
             (Entry::Replace(edit), Some(new)) => book.replace(edit, new),

@@ -36,11 +36,8 @@ pub struct Offer {
     pub stays: bool,
     /// The entry of the bid that has passed it, if that never rests.
     pub passed_by: Option<u64>,
-    /// Whether it came to rest while the book was down, and whether it waits for its turn to take, now and
-    /// ever (D16).
-    pub is_late: bool,
+    /// Whether it waits for its turn to take (D16).
     pub is_parked: bool,
-    pub was_parked: bool,
     /// The part of `unsettled` that sweeps have picked.
     pub tied: Lots,
 }
@@ -52,8 +49,7 @@ impl Offer {
             order.tif = TimeInForce::Ioc;
         }
         let (picked, unsettled, held, rank, is_disowned) = Default::default();
-        let (is_aside, was_passed, stays, is_late, is_parked, was_parked, tied) =
-            Default::default();
+        let (is_aside, was_passed, stays, is_parked, tied) = Default::default();
         let counted = order.counted;
         Offer {
             order,
@@ -70,8 +66,6 @@ impl Offer {
             was_passed,
             stays,
             passed_by: None,
-            is_late,
-            was_parked,
             is_parked,
             tied,
         }
@@ -200,11 +194,7 @@ impl Offers {
 
     pub fn park(&mut self, offer: &Offer) {
         self.parked.insert((offer.since, offer.rank), offer.id());
-        self.change(&offer.id(), |offer| (offer.was_parked, offer.is_parked) = (true, true));
-    }
-
-    pub fn has_parked_before(&self, offer: &Offer) -> bool {
-        self.parked.keys().next().is_some_and(|first| *first < (offer.since, offer.rank))
+        self.change(&offer.id(), |offer| offer.is_parked = true);
     }
 
     pub fn has_parked(&self) -> bool {
@@ -212,10 +202,10 @@ impl Offers {
     }
 
     /// Puts back the earliest.
-    pub fn unpark(&mut self) {
-        if let Some((_, id)) = self.parked.pop_first() {
-            self.change(&id, |offer| offer.is_parked = false);
-        }
+    pub fn unpark(&mut self) -> Option<ActionId> {
+        let (_, id) = self.parked.pop_first()?;
+        self.change(&id, |offer| offer.is_parked = false);
+        Some(id)
     }
 
     pub fn best(&self, side: Side) -> Option<&Offer> {

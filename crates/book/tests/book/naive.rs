@@ -19,10 +19,8 @@ struct Offer {
     open: Lots,
     is_marked: bool,
     since: Millis,
-    /// Whether it came to rest while the book was down, and whether it waits for its turn to take.
-    is_late: bool,
-    was_parked: bool,
     stays: bool,
+    /// Whether it waits for its turn to take.
     is_parked: bool,
     /// `None` until an order of its owner's has passed it.
     is_aside: Option<bool>,
@@ -68,6 +66,7 @@ pub struct Naive {
     waiters: Vec<Waiter>,
     ties: Vec<Tie>,
     arrivals: u64,
+    last_bid_at: Millis,
     expected: VecDeque<Event>,
     pub now: Millis,
     pub fence: u64,
@@ -143,7 +142,9 @@ impl Naive {
     }
 
     fn seniority(&self, order: &Placing) -> Millis {
-        if self.down.is_some() { order.date.min(self.now) } else { self.now }
+        let since =
+            order.date.max(if order.limit.side == Side::Buy { self.last_bid_at } else { 0 });
+        if self.down.is_some() { since.min(self.now) } else { self.now }
     }
 
     /// Best first.
@@ -362,8 +363,6 @@ impl Naive {
                 counted,
                 open,
                 is_marked: true,
-                is_late: self.down.is_some(),
-                was_parked: false,
                 stays: false,
                 is_parked: false,
                 since: self.seniority(&order),
@@ -401,6 +400,9 @@ impl Naive {
 
     fn apply(&mut self, Waiter { ticket, entry, arrival, .. }: Waiter) {
         let by_entry = Ending::Entry(ticket.number);
+        if ticket.side == Side::Buy && entry.placing().is_some() && self.down.is_none() {
+            self.last_bid_at = self.now;
+        }
         let is_earlier = |offer: &Offer, owner| {
             (offer.order.limit.side, offer.order.party.owner) == (ticket.side, owner)
                 && offer.arrival < arrival
@@ -478,23 +480,41 @@ impl Naive {
         crosses.then_some(if is_newer { (bid, ask) } else { (ask, bid) })
     }
 
+    /// The earliest offer that crosses an earlier one, and the best of those, whichever are parked.
+    fn first_cross(&self) -> Option<(ActionId, ActionId)> {
+        let is_open = |it: &&Offer| {
+            it.left > self.held(it.order.party.order)
+                && it.is_aside != Some(true)
+                && !self.has_expired(&it.order)
+        };
+        let mut open = Vec::from_iter(self.offers.iter().filter(is_open));
+        open.sort_by_key(|offer| offer.since);
+        open.iter().enumerate().find_map(|(at, newer)| {
+            let Limit { side, price, .. } = newer.order.limit;
+            let crosses = |it: &Limit| it.side != side && side.accepts(price, it.price);
+            let older = open[..at].iter().map(|it| it.order).filter(|it| crosses(&it.limit));
+            let place = |it: &Placing| {
+                (std::cmp::Reverse(it.limit.price.abs_diff(price)), self.find(it.party.order))
+            };
+            Some((newer.order.party.order, older.min_by_key(place)?.party.order))
+        })
+    }
+
     fn uncross(&mut self) {
-        let is_due = |(newer, older): &(Offer, Offer)| {
-            let turn = |it: &Offer| (it.since, self.find(it.order.party.order));
-            let is_behind = self.offers.iter().any(|it| it.is_parked && turn(it) < turn(newer));
-            newer.was_parked || newer.is_late || older.is_late || !is_behind
+        if let Some((newer, _)) = self.cross() {
+            let at = self.find(newer.order.party.order).unwrap();
+            return self.offers[at].is_parked = true;
+        }
+        let parked = self.offers.iter_mut().filter(|offer| offer.is_parked);
+        let first = parked.min_by_key(|offer| offer.since).expect("it has no cause");
+        first.is_parked = false;
+        let taker = first.order;
+        let Some((_, older)) = self.cross().filter(|(newer, _)| newer.order == taker) else {
+            return;
         };
-        let cross = self.cross().filter(is_due);
-        let Some((Offer { order: taker, is_late, was_parked, .. }, older)) = cross else {
-            let parked = self.offers.iter_mut().filter(|offer| offer.is_parked);
-            return parked.min_by_key(|offer| offer.since).expect("it has no cause").is_parked =
-                false;
-        };
+        assert_eq!(self.first_cross(), Some((taker.party.order, older.order.party.order)));
         let is_own = taker.party.owner == older.order.party.owner;
-        if (is_late || older.is_late) && !was_parked {
-            let at = self.find(taker.party.order).unwrap();
-            (self.offers[at].was_parked, self.offers[at].is_parked) = (true, true);
-        } else if taker.tif == TimeInForce::PostOnly {
+        if taker.tif == TimeInForce::PostOnly {
             self.close(taker.party.order, Ending::Closed(CloseCause::WouldTake));
         } else if is_own && may_end(&taker, &older) {
             self.displace(&taker, older.order.party.order, false);
@@ -505,10 +525,10 @@ impl Naive {
             while let Some((newer, older)) = self.cross()
                 && newer.order == taker
                 && older.order.party.owner != taker.party.owner
-                && (was_parked || !older.is_late)
             {
                 let (lots, maker) =
                     (self.free(&newer).min(self.free(&older)), older.order.party.order);
+                assert_eq!(self.first_cross(), Some((taker.party.order, maker)));
                 [taker.party.order, maker].into_iter().for_each(|id| self.pick(id, lots));
                 picks.push(Pick { maker, price: older.order.limit.price, lots });
             }
@@ -708,6 +728,9 @@ impl Naive {
     }
 
     fn has_cause_to_wait(&self, at: usize) -> bool {
+        if self.down.is_some() && matches!(self.waiters[at].entry, Entry::Place { .. }) {
+            return false;
+        }
         let (walk, tied) = self.outlook(at);
         let concerns = |other: &Waiter, own: &ActionId| {
             if !self.waiters[at].entry.is_end() && !walk.picks.is_empty() {

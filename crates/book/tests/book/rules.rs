@@ -375,3 +375,40 @@ fn lots_that_came_back_do_not_pass_a_better_and_earlier_order_of_an_outage() {
     let expected = trades(&book_of(&[order(1, 1, (Buy, 100, 1))]).place(better));
     assert_eq!(trades(&rig.call(|book, now| book.set_down(None, now))), expected);
 }
+
+#[test]
+fn orders_cross_in_turn_again_after_the_fills_of_a_healing_have_failed() {
+    let mut rig = Rig::new();
+    rig.now = 100;
+    let go_down = |rig: &mut Rig| {
+        rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
+    };
+    go_down(&mut rig);
+    for (number, limit) in (1..).zip([(Buy, 100, 2), (Sell, 100, 1), (Sell, 90, 1)]) {
+        rig.place(Placing { date: number, ..order(number, number as u8, limit) });
+    }
+    for _ in 0..3 {
+        let events = rig.call(|book, now| book.set_down(None, now));
+        assert_eq!(trades(&events), [(2, 1, 1), (3, 1, 1)]);
+        go_down(&mut rig);
+        for event in events {
+            if let Event::Picked(picks) = event {
+                rig.call(|book, now| book.picks_ended(&picks, &[], now));
+            }
+        }
+    }
+}
+
+#[test]
+fn no_plain_order_waits_while_its_book_is_down() {
+    for is_down_first in [false, true] {
+        let mut rig = book_of(&[order(1, 1, (Sell, 100, 1))]);
+        let go_down =
+            |rig: &mut Rig| rig.call(|book, now| book.set_down(Some(Reason::FillAborted), now));
+        rig.enter(Sell, &end(1), 1);
+        is_down_first.then(|| go_down(&mut rig));
+        let mut events = rig.place(order(2, 1, (Buy, 100, 1)));
+        events.extend(go_down(&mut rig));
+        assert_eq!(ruling(&events, 2), Some(Ruling::Rests));
+    }
+}

@@ -176,7 +176,10 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{}", self.summary)?;
-        for (name, Tally { checked, breaches }) in &self.checks {
+        // What is broken comes last, since a log may keep only its end.
+        let mut checks = Vec::from_iter(&self.checks);
+        checks.sort_by_key(|(_, tally)| !tally.breaches.is_empty());
+        for (name, Tally { checked, breaches }) in checks {
             let verdict = match (checked, breaches.len()) {
                 (0, 0) => "did not arise".into(),
                 (_, 0) => "ok".into(),

@@ -9,6 +9,8 @@ use serde_json::Value;
 use std::{fs, process::Command};
 
 const PATIENCE_S: u64 = 60;
+/// What the command says beside a proven liar, once a group's ledger is no longer small.
+const ADVICE: &str = "approve again with --allow-pause";
 
 impl Peers {
     /// The firm stops its peer, and starts one with a new key and an empty disk at the same address.
@@ -34,7 +36,7 @@ impl Peers {
         Ok(member)
     }
 
-    /// An operator whose command fails runs it again, unless the newcomer at `url` has its seat by then.
+    /// An operator whose command fails runs it again as it advises, unless the newcomer at `url` has its seat by then.
     fn approve(&self, next: Holder, approvers: &[usize], url: &str) -> Result<Member> {
         let (layout, http) = (&self.layout, Http::default());
         let seat = layout.seat_name(next.peer)?;
@@ -46,7 +48,12 @@ impl Peers {
                 .arg(layout.folder(*approver).join("node.toml"));
             persist(PATIENCE_S, || {
                 let is_ready = || http.text(&format!("{url}/ready"), None, 3).is_ok();
-                run(&mut approve).or_else(|error| if is_ready() { Ok(()) } else { Err(error) })
+                let result = run(&mut approve);
+                let asks = |error: &anyhow::Error| format!("{error:#}").contains(ADVICE);
+                if result.as_ref().is_err_and(asks) {
+                    approve.arg("--allow-pause");
+                }
+                result.or_else(|error| if is_ready() { Ok(()) } else { Err(error) })
             })?;
         }
         layout.member(next)

@@ -112,8 +112,8 @@ fn crossed(uncross: impl Fn(&mut Story)) -> Story {
 fn a_cross_that_is_left_or_cleared_out_of_turn_is_caught() {
     let verdict =
         |taker, taken| crossed(|story| _ = story.bind(taker, taken)).verdict("no offer is passed");
-    assert_eq!(verdict(40, &[(10, 1, 100)]), "");
-    is_caught(verdict(30, &[(10, 1, 100)]), "ahead of");
+    assert_eq!(verdict(30, &[(10, 1, 100)]), "");
+    is_caught(verdict(40, &[(10, 1, 100)]), "ahead of");
     is_caught(verdict(10, &[(40, 1, 102)]), "not the newer");
     is_caught(crossed(|_| {}).verdict("no offer is passed"), "crossed");
 }
@@ -291,27 +291,44 @@ fn orders_of_an_outage_that_cross_out_of_the_order_of_their_dates_are_caught() {
 }
 
 #[test]
-fn lots_that_came_back_in_an_outage_go_to_the_best_bid_from_before_it() {
+fn an_order_of_an_outage_that_goes_ahead_of_one_that_it_followed_is_caught() {
     // Bid 20's fill fails. Bid 30 then rests, with a date from before bid 20 reached the book.
-    let healed = |price, taken: Taken| {
+    let healed = |price, taker| {
         let mut story = Story::new(0);
         story.ask(10, 1, 100);
         story.after(10);
-        let (late, date) = (|order, date| Placing { date, ..order }, story.now() - 5);
+        let date = story.now() - 5;
         let fill = story.run(placing(20, Buy, 1, 102, Gtc), &[(10, 1, 100)]).unwrap();
         story.make(Move::Down(Reason::GroupUnreachable));
         story.make(Move::FillEnded(fill));
-        story.run(late(placing(30, Buy, 1, price, Gtc), date), &[]);
-        if taken.0 == 40 {
-            story.run(late(placing(40, Sell, 1, 99, Gtc), date - 1), &[]);
-        }
+        story.run(Placing { date, ..placing(30, Buy, 1, price, Gtc) }, &[]);
         story.make(Move::Up);
-        story.bind(20, &[taken]);
+        story.bind(taker, &[(10, 1, 100)]);
         story.verdict("no offer is passed")
     };
-    assert_eq!(healed(101, (10, 1, 100)), "");
-    is_caught(healed(103, (10, 1, 100)), "ahead of");
-    is_caught(healed(101, (40, 1, 99)), "ahead of");
+    for price in [101, 103] {
+        assert_eq!(healed(price, 20), "");
+        is_caught(healed(price, 30), "ahead of");
+    }
+}
+
+#[test]
+fn an_earlier_cross_of_two_other_orders_is_not_passed() {
+    let healed = |first: (u8, Taken)| {
+        let mut story = Story::new(0);
+        story.make(Move::Down(Reason::GroupUnreachable));
+        let orders = [(10, Buy, 100), (20, Sell, 100), (30, Buy, 90), (40, Sell, 90)];
+        for (order, side, price) in orders {
+            story.run(Placing { date: order.into(), ..placing(order, side, 1, price, Gtc) }, &[]);
+        }
+        story.make(Move::Up);
+        story.bind(first.0, &[first.1]);
+        (first.0 == 20).then(|| story.bind(40, &[(30, 1, 90)]));
+        story.verdict("no offer is passed")
+    };
+    assert_eq!(healed((20, (10, 1, 100))), "");
+    is_caught(healed((40, (10, 1, 100))), "ahead of");
+    is_caught(healed((40, (30, 1, 90))), "ahead of");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use crate::forgery::Forgery;
 use harbourline_checker::check::check;
 use harbourline_checker::log::{self, Event};
+use std::io::Write;
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -19,6 +20,20 @@ fn take_turn() -> UdpSocket {
     }
 }
 
+/// Moves the record and the peers' logs to a folder that outlives the test, and prints how any peer panicked.
+fn keep_evidence(dir: &Path) -> PathBuf {
+    let kept = dir.with_extension("failed");
+    std::fs::create_dir_all(&kept).unwrap();
+    let _ = std::fs::rename(dir.join("record"), kept.join("record"));
+    for folder in std::fs::read_dir(dir).unwrap().flatten() {
+        let Ok(log) = std::fs::read_to_string(folder.path().join("node.log")) else { continue };
+        let panic = log.lines().skip_while(|line| !line.contains("panicked")).take(3);
+        panic.for_each(|line| eprintln!("{:?}: {line}", folder.file_name()));
+        std::fs::write(kept.join(folder.file_name()).with_extension("log"), log).unwrap();
+    }
+    kept
+}
+
 /// Runs `harbourline-check run`, which must pass, and gives its record. One network runs at a time.
 pub fn run(options: &str) -> Vec<Event> {
     let _turn = take_turn();
@@ -32,14 +47,17 @@ pub fn run(options: &str) -> Vec<Event> {
     // Below the ports that replays pick, which other tests may be running.
     command.args(["--assets", "4", "--traders", "8", "--port", "9100"]).args(options.split(' '));
     let output = command.output().unwrap();
-    let said = [output.stderr, output.stdout].concat();
     if !output.status.success() {
-        let record = dir.path().with_extension("record");
-        let kept = std::fs::rename(dir.path().join("record"), &record).map(|()| record);
-        panic!(
-            "`run {options}` failed, with the record {kept:?}:\n{}",
-            String::from_utf8_lossy(&said)
-        );
+        let kept = keep_evidence(dir.path());
+        let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+        let is_news = |line: &&str| !line.ends_with("checked  ok") && !line.ends_with("not arise");
+        let said = Vec::from_iter(said.lines().filter(is_news)).join("\n");
+        // Written past the test's capture, so that it shows even if another test's output is cut short.
+        let text = format!("`run {options}` failed. Its record and logs are in {kept:?}:\n{said}");
+        writeln!(std::io::stderr(), "{text}").unwrap();
+        eprintln!("{text}");
+        // A panic would print a backtrace after the breaches.
+        std::panic::resume_unwind(Box::new(text));
     }
     log::read(&dir.path().join("record")).unwrap()
 }

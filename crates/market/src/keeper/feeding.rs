@@ -68,6 +68,7 @@ impl Exchange {
     pub(crate) fn take_entries(&mut self, from: GroupId, entries: Entries) {
         let Entries { first, entries, heard } = entries;
         self.notice_late_claims(from, &entries);
+        self.notice_late_bids(from, &entries);
         if !entries.is_empty() && first != self.keeper.partner(from).arrived + 1 {
             return;
         }

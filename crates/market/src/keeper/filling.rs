@@ -122,6 +122,19 @@ impl Exchange {
         }
     }
 
+    /// So does a bid that is as old as that by its sender's clock. It may have been answered as saved, and
+    /// must not take what came after it, or be passed by that (D16).
+    pub(super) fn notice_late_bids(&mut self, sender: GroupId, entries: &[Entry]) {
+        let lasts = self.cx.genesis.timings.fill_deadline_ms;
+        let mut dates = entries.iter().filter_map(Entry::placing).map(|bid| bid.date);
+        let questions = &mut self.keeper.partner(sender).questions;
+        if questions.why_down().is_none()
+            && dates.any(|date| self.cx.clocks.has_reached(sender, date.saturating_add(lasts)))
+        {
+            questions.go_down(Reason::GroupUnreachable);
+        }
+    }
+
     /// Grants `picks` to their taker's claim, or else opens a fill for them.
     pub(super) fn fill_picks(&mut self, book: BookId, picks: Picks, out: &mut Output) {
         let made = match self.grant_claim(&picks, out) {

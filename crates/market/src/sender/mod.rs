@@ -69,6 +69,11 @@ impl Exchange {
                     self.take_unswept(keeper, swept.fill, Reason::GroupUnreachable, out)
                 }
                 Reply::Swept(swept) => self.take_swept((Side::Buy, keeper), *swept, out),
+                Reply::Unswept(fill, Reason::NotEnoughOffered)
+                    if self.sender.is_ahead_of(keeper) =>
+                {
+                    self.take_unswept(keeper, fill, Reason::GroupUnreachable, out)
+                }
                 Reply::Unswept(fill, reason) => self.take_unswept(keeper, fill, reason, out),
                 Reply::Ruled(order, ruling) => self.take_ruling(keeper, order, ruling, out),
                 Reply::Done(number) => {

@@ -264,10 +264,10 @@ impl Exchange {
             .flat_map(|leg| leg.offers.iter().map(move |offer| (leg, offer)));
         let (astray, named): (Vec<_>, Vec<_>) =
             named.partition(|(leg, offer)| is_astray(leg, offer));
-        let reason = if reason == Reason::OfferGone && !astray.is_empty() {
-            Reason::WrongOffer
-        } else {
-            reason
+        let reason = match reason {
+            Reason::OfferGone if !astray.is_empty() => Reason::WrongOffer,
+            Reason::OfferGone if !self.lacks_named_offers(open) => Reason::Contended,
+            _ => reason,
         };
         for slot in BTreeSet::from_iter(
             named.into_iter().filter_map(|(_, offer)| self.offers.slot_of(offer)),
@@ -276,6 +276,19 @@ impl Exchange {
         }
         self.send_sweep_note(fill, self.sizes_named(open), out);
         self.cx.engine.refuse(fill, reason, out);
+    }
+
+    /// Whether all the offers that some leg names have gone. A book says so too of one whose lots are only picked,
+    /// or that has yet to reach it. Only the group that escrows them knows.
+    fn lacks_named_offers(&self, open: &Open) -> bool {
+        let is_open = |offer: &ActionId| {
+            let rests = |slot: Slot| {
+                let offer = &self.offers[slot];
+                offer.is_closable() && offer.is_live(self.cx.now) && offer.remaining() > 0
+            };
+            self.escrow_of_order(offer).and(self.offers.slot_of(offer)).is_some_and(rests)
+        };
+        self.cx.made_here(open).any(|leg| !leg.offers.is_empty() && !leg.offers.iter().any(is_open))
     }
 
     /// What the offers that a sweep names here can still give, so that its home can answer its rivals (C8).

@@ -175,54 +175,6 @@ fn known_issue_a_senders_fast_clock_dates_an_asks_trade_after_its_expiry() {
 }
 
 #[test]
-#[should_panic(expected = "the sweep was told that an open offer had gone")]
-fn known_issue_a_sweep_is_told_that_an_offer_is_gone_whose_winner_then_fails() {
-    let sweep = |has_rival: bool| {
-        let mut s = Script::new(3, 4);
-        let offer = s.rest(OWNER, buy(100, 1));
-        s.deaf.insert(QUOTE);
-        has_rival.then(|| s.take(KEY, sell(100, 1), offer));
-        s.run_for(1_800);
-        let sweep = s.sweep(OTHER, &[(sell(100, 1), &[offer])]);
-        s.run_for(210);
-        s.deaf.clear();
-        s.run_for(12_000);
-        assert!(!has_rival || s.settled(BASE).is_empty());
-        s.outcome(sweep)
-    };
-    assert_ne!(sweep(false), Err(Reason::OfferGone));
-    assert_ne!(
-        sweep(true),
-        Err(Reason::OfferGone),
-        "the sweep was told that an open offer had gone"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the later edit passed the saved bid")]
-fn known_issue_a_saved_bid_that_waits_for_its_owners_cancel_is_passed_at_the_healing() {
-    let prices = |has_own_ask: bool| {
-        let mut s = Script::new(5, 4);
-        s.rest(KEY, buy(98, 1));
-        let old = s.rest(OTHER, sell(110, 1));
-        let own = s.rest(OWNER, sell(if has_own_ask { 100 } else { 120 }, 1));
-        s.cut.insert(QUOTE);
-        let probe = s.place(KEY, buy(1, 1), Gtc);
-        s.answer(probe);
-        let saved = s.place(OWNER, buy(100, 1), Gtc);
-        s.answer(saved);
-        s.run_for(1_000);
-        s.cut.clear();
-        s.order(OTHER, Order { replaces: Some(old), ..Order::new(sell(97, 1), Gtc) });
-        s.cancel(OWNER, own);
-        s.run_for(6_000);
-        Vec::from_iter(s.settled(BASE).iter().map(|trade| trade.price))
-    };
-    assert_eq!(prices(false), [100]);
-    assert_eq!(prices(true), [100], "the later edit passed the saved bid");
-}
-
-#[test]
 #[should_panic(expected = "the ask outlived its owner's take")]
 fn known_issue_an_ask_that_its_owners_take_has_passed_comes_back_in_a_cut() {
     let is_closed = |is_cut: bool| {

@@ -24,6 +24,7 @@ mod gone;
 mod crosses;
 mod fences;
 mod harness;
+mod healings;
 mod jams;
 mod known_issues;
 mod listings;

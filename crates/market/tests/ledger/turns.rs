@@ -33,9 +33,16 @@ fn a_match_gives_an_offer_to_the_first_order_that_crossed_it() {
 }
 
 #[test]
-#[should_panic(expected = "a later order had the offer")]
-fn known_issue_a_bid_from_a_cut_takes_the_best_ask_and_not_the_first_that_crossed_it() {
-    assert_eq!(first_to_cross(Side::Sell, 1), [100], "a later order had the offer");
+fn a_bid_that_was_saved_in_a_cut_which_its_keeper_has_not_noticed_has_the_first_ask_that_crossed_it()
+ {
+    let mut s = Script::delaying((2, 3), FENCED);
+    s.cut.insert(BASE);
+    let bid = s.place(0, buy(100, 1), Gtc);
+    s.answer(bid);
+    let first = s.rest(1, sell(100, 1));
+    s.rest(2, sell(99, 1));
+    s.finish();
+    assert_eq!(prices(&s, first), [100], "a later order had the offer");
 }
 
 /// What an ioc of this limit pays just after a sweep has tied the offer at 100. The sweep fails, and takes `lag` more to.

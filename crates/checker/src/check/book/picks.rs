@@ -39,16 +39,21 @@ pub fn none_passed(view: &View, tally: &mut Tally) {
         }
         Happening::Uncrosses(id, picks) => judge_uncrossing(book, id, picks, tally),
         Happening::Pauses => {
-            let is_free = |offer: &Offer, other: &Offer| {
-                book.left_for(want_of(other), false, &[]).iter().any(|it| it.0.id() == offer.id())
-            };
-            let mut crossed = book.crossed().into_iter();
-            let left = crossed.find(|[one, other]| is_free(one, other) && is_free(other, one));
-            let (left, at) = (left.map(|pair| pair.map(Offer::id)), book.now.at);
+            let (left, at) = (first_cross(book).map(|pair| pair.map(Offer::id)), book.now.at);
             require!(tally, left.is_none(), "{at:?} leaves {left:?} crossed");
         }
         Happening::Moves(_) => {}
     });
+}
+
+/// Of the offers that surely cross, the two whose later one has the earliest turn.
+fn first_cross<'a, 'b>(book: &'b Book<'a>) -> Option<[&'b Offer<'a>; 2]> {
+    let is_free = |offer: &Offer, other: &Offer| {
+        book.left_for(want_of(other), false, &[]).iter().any(|it| it.0.id() == offer.id())
+    };
+    let mut crossed = book.crossed();
+    crossed.sort_by_key(|[_, newer]| newer.turn());
+    crossed.into_iter().find(|[one, other]| is_free(one, other) && is_free(other, one))
 }
 
 fn want_of(offer: &Offer) -> Want<'static> {
@@ -63,18 +68,18 @@ fn judge_picks(book: &Book, want: Want, is_sweep: bool, picks: &[Pick], tally: &
     else {
         return;
     };
-    let is_older = |it: &&Offer| book.offer(want.id).is_none_or(|taker| !taker.may_be_older(it));
+    let is_older = |it: &&Offer| book.offer(want.id).is_none_or(|taker| it.turn() < taker.turn());
     let best = book.left_for(want, is_sweep, picks).into_iter().map(|it| it.0).find(is_older);
     let passed = best.filter(|it| it.priority < last.priority).map(Offer::id);
     let (id, taken, at) = (want.id, last.id(), book.now.at);
     require!(tally, passed.is_none(), "{id:?} took {taken:?} at {at:?}, and passed {passed:?}");
 }
 
-/// Lots that come back go to the best price. Orders that rested while the book was down take in the order of their dates.
+/// Of all the offers that cross an earlier one, the earliest takes (D16).
 fn judge_uncrossing(book: &Book, id: Id, picks: &[Pick], tally: &mut Tally) {
     let (taker, at) = (book.offer(id), book.now.at);
     let is_newer = |taker: &&Offer| {
-        let is_older = |it: &Offer| it.may_be_older(taker);
+        let is_older = |it: &Offer| it.turn() < taker.turn();
         taker.free() >= lots_of(picks, None)
             && picks.iter().filter_map(|it| book.offer(it.maker)).all(is_older)
     };
@@ -82,20 +87,9 @@ fn judge_uncrossing(book: &Book, id: Id, picks: &[Pick], tally: &mut Tally) {
     require!(tally, taker.is_some(), "{id:?} took at {at:?}, and was not the newer of a cross");
     let Some(taker) = taker else { return };
     judge_picks(book, want_of(taker), false, picks, tally);
-    if let Some(maker) = picks.first().and_then(|it| book.offer(it.maker)) {
-        // Two that both rested while the book was up cross as lots that have come back, and so by price.
-        let is_by_dates = book.came_up == at.height && (taker.rested_down || maker.rested_down);
-        let is_ahead = |it: &&Offer| {
-            let (is_older, is_better) = (!taker.may_be_older(it), it.priority < taker.priority);
-            match it.rested_down || taker.rested_down {
-                true => is_older && (is_better || is_by_dates && !it.may_be_older(maker)),
-                false => is_better,
-            }
-        };
-        let mut rivals = book.left_for(want_of(maker), false, &[]).into_iter().map(|it| it.0);
-        let ahead = rivals.find(is_ahead).map(Offer::id);
-        require!(tally, ahead.is_none(), "{id:?} took at {at:?}, ahead of {ahead:?}");
-    }
+    let first = first_cross(book).map(|[_, newer]| newer);
+    let ahead = first.filter(|it| it.turn() < taker.turn()).map(Offer::id);
+    require!(tally, ahead.is_none(), "{id:?} took at {at:?}, ahead of {ahead:?}");
 }
 
 /// An order that runs takes all that is offered within its limit, and none is told of too little while there was enough.

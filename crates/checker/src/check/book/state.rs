@@ -14,8 +14,7 @@ pub struct Offer<'a> {
     pub order: &'a Placing,
     pub priority: Priority,
     /// When it came to rest, or its entry's date if the book was down.
-    pub date: u64,
-    pub rested_down: bool,
+    date: u64,
     /// The step at which its entry came.
     entered: u64,
     /// These three count what the orders that it replaced had picked.
@@ -70,8 +69,8 @@ pub struct Book<'a> {
     restored: BTreeSet<Id>,
     fills: HashMap<FillId, (Id, &'a [Pick])>,
     pub down: Option<Reason>,
-    /// The last commit in which it came up.
-    pub came_up: u64,
+    /// When a bid last ran while it was up. None that follows counts as earlier (D16).
+    last_bid_at: u64,
     /// The last question whose answer the keeper has told it of.
     pub heard: u64,
     /// While picks that made no fill have yet to come back.
@@ -87,13 +86,9 @@ impl Offer<'_> {
         self.order.party.owner
     }
 
-    /// Of two that cross, the one that came to rest first is the older. If their book was down for either, their dates say,
-    /// and each may be in a tie (D16).
-    pub fn may_be_older(&self, other: &Self) -> bool {
-        match self.rested_down || other.rested_down {
-            true => self.date <= other.date,
-            false => self.priority.2 < other.priority.2,
-        }
+    /// Of two that cross, the one with the later turn takes (D16).
+    pub fn turn(&self) -> (u64, u64) {
+        (self.date, self.priority.2)
     }
 
     /// Whether a reduction to this size leaves nothing of it, and so is a cancel (D11).
@@ -148,7 +143,7 @@ impl<'a> Book<'a> {
             restored,
             fills,
             down: None,
-            came_up: 0,
+            last_bid_at: 0,
             heard: 0,
             is_blind: false,
         }
@@ -245,6 +240,9 @@ impl<'a> Book<'a> {
         let entry = waiter.entry;
         let placed = entry.placing().map(|order| (order, self.size_of(entry, order)));
         let was_sure = self.is_sure_to_run(entry);
+        if waiter.ticket.side == Side::Buy && placed.is_some() && self.down.is_none() {
+            self.last_bid_at = self.now.time;
+        }
         if !matches!(entry, Entry::Sweep(_)) && self.down.is_none() && !self.has_delay() {
             self.wants(entry).into_iter().for_each(|want| self.doubt_own(want, picks));
         }
@@ -273,10 +271,10 @@ impl<'a> Book<'a> {
             let is_sure = was_sure
                 && !self.stops_at_own(order)
                 && !self.view.acts.get(&id).is_some_and(|it| it.is_contended());
-            let date = if self.down.is_some() { order.date } else { self.now.time };
-            let (entered, rested_down) = (waiter.entered.step, self.down.is_some());
-            let offer =
-                Offer { order, priority, date, rested_down, entered, size, picked, spent, is_sure };
+            let date = order.date.max(if side == Side::Buy { self.last_bid_at } else { 0 });
+            let date = self.down.map_or(self.now.time, |_| date.min(self.now.time));
+            let entered = waiter.entered.step;
+            let offer = Offer { order, priority, date, entered, size, picked, spent, is_sure };
             self.offers.insert(priority, offer);
             self.places.insert(id, priority);
             self.expiries.extend(order.expires_at.map(|time| (time, id)));
@@ -337,8 +335,7 @@ impl<'a> Book<'a> {
         let bids = free(Side::Buy).take_while(|bid| crosses(bid.order.limit, best.order.limit));
         let pairs = bids.flat_map(|bid| {
             let asks = free(Side::Sell).take_while(|ask| crosses(bid.order.limit, ask.order.limit));
-            asks.flat_map(move |ask| [[ask, bid], [bid, ask]])
-                .filter(|[one, other]| one.may_be_older(other))
+            asks.map(move |ask| if ask.turn() < bid.turn() { [ask, bid] } else { [bid, ask] })
         });
         pairs.collect()
     }
@@ -429,7 +426,7 @@ impl<'a> Book<'a> {
             Move::FillEnded(fill) => self.end_fill(fill),
             Move::SweepEnded { ticket, has_settled } => self.end_sweep(ticket, has_settled),
             Move::Down(reason) => self.down = Some(reason),
-            Move::Up => (self.down, self.came_up) = (None, self.now.at.height),
+            Move::Up => self.down = None,
             Move::Waits { ticket, holds } => {
                 self.waiters.get_mut(&ticket).into_iter().for_each(|it| it.holds = holds)
             }

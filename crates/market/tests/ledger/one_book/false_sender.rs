@@ -38,7 +38,7 @@ fn bid(number: u64, limit: Limit, tif: TimeInForce) -> Placing {
         tif,
         expires_at: None,
         named: None,
-        date: 0,
+        date: Millis::MAX,
     }
 }
 
