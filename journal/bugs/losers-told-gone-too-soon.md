@@ -24,3 +24,9 @@ A sender cannot always tell whose lots a failed fill had: it may abort a claim w
 
 - A **sweep** that names an offer which a plain order has picked is still told `offer_gone` at once (`Book::why_short`). Its home may be a third group, which is not in the winner's fill. It could retry as `contended`, at the price of a pause for each such loser, or wait in the book as it does for other sweeps. Expected to fail: `known_issue_a_sweep_is_told_that_an_offer_is_gone_whose_winner_then_fails`.
 - By reading, a take of an offer that is set aside (D8) is told `offer_gone` too, and that offer [can come back in a cut](passed-ask-comes-back-in-a-cut.md).
+
+## Sweeps, since fixed
+
+A sweep was also told `offer_gone` of a bid that had yet to reach the book. Both had one cause: the book spoke of an offer that only its own group knows. That group refuses the sweep in any case, so it now looks (`lacks_named_offers`), and says `contended` while the offer is open. The sweep then tries again, which costs a loser 10 ms and one more attempt. Waiting in the book would have needed a new kind of wait in three books.
+
+A sender that is ahead of its keeper likewise turns `not_enough_offered` into `group_unreachable`, as it did for plain asks. The tests are `healings::a_sweep_is_not_told_*`.
