@@ -1,6 +1,6 @@
 //! Ways to doctor the record of a run.
 
-use crate::runs::run;
+use crate::runs::{Outcome, passed, try_run};
 use harbourline_checker::check::check;
 use harbourline_checker::entries::Move;
 use harbourline_checker::evidence::Certified;
@@ -31,17 +31,17 @@ pub struct Forgery(pub Vec<Event>);
 
 impl Forgery {
     pub fn new() -> Self {
-        static SOUND: LazyLock<Vec<Event>> =
-            LazyLock::new(|| run("--seed 2 --seconds 10 --rate 20 --calm"));
-        Self(SOUND.clone())
+        static SOUND: LazyLock<Outcome> =
+            LazyLock::new(|| try_run("--seed 2 --seconds 10 --rate 20 --calm"));
+        Self(passed(SOUND.clone()))
     }
 
     /// A record that passed, in which members were replaced.
     pub fn eventful() -> Self {
-        static SOUND: LazyLock<Vec<Event>> = LazyLock::new(|| {
-            run("--seed 4 --seconds 20 --rate 8 --operators --spread --delay-ms 10")
+        static SOUND: LazyLock<Outcome> = LazyLock::new(|| {
+            try_run("--seed 4 --seconds 20 --rate 8 --operators --spread --delay-ms 10")
         });
-        Self(SOUND.clone())
+        Self(passed(SOUND.clone()))
     }
 
     /// A record that is calm throughout, even if the real run was on a slow machine.

@@ -3,7 +3,6 @@
 use crate::forgery::Forgery;
 use harbourline_checker::check::check;
 use harbourline_checker::log::{self, Event};
-use std::io::Write;
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -34,8 +33,11 @@ fn keep_evidence(dir: &Path) -> PathBuf {
     kept
 }
 
-/// Runs `harbourline-check run`, which must pass, and gives its record. One network runs at a time.
-pub fn run(options: &str) -> Vec<Event> {
+/// A run's record, or what went wrong.
+pub type Outcome = Result<Vec<Event>, String>;
+
+/// Runs `harbourline-check run`. One network runs at a time.
+pub fn try_run(options: &str) -> Outcome {
     let _turn = take_turn();
     let checker = Path::new(env!("CARGO_BIN_EXE_harbourline-check"));
     let binary = std::env::var_os("HARBOURLINE")
@@ -52,14 +54,23 @@ pub fn run(options: &str) -> Vec<Event> {
         let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
         let is_news = |line: &&str| !line.ends_with("checked  ok") && !line.ends_with("not arise");
         let said = Vec::from_iter(said.lines().filter(is_news)).join("\n");
-        // Written past the test's capture, so that it shows even if another test's output is cut short.
-        let text = format!("`run {options}` failed. Its record and logs are in {kept:?}:\n{said}");
-        writeln!(std::io::stderr(), "{text}").unwrap();
-        eprintln!("{text}");
-        // A panic would print a backtrace after the breaches.
-        std::panic::resume_unwind(Box::new(text));
+        return Err(format!(
+            "`run {options}` failed. Its record and logs are in {kept:?}:\n{said}"
+        ));
     }
-    log::read(&dir.path().join("record")).unwrap()
+    Ok(log::read(&dir.path().join("record")).unwrap())
+}
+
+/// Fails the test unless the run has passed. A panic would print a backtrace after the breaches.
+pub fn passed(outcome: Outcome) -> Vec<Event> {
+    outcome.unwrap_or_else(|text| {
+        eprintln!("{text}");
+        std::panic::resume_unwind(Box::new(text))
+    })
+}
+
+pub fn run(options: &str) -> Vec<Event> {
+    passed(try_run(options))
 }
 
 #[test]
