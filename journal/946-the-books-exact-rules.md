@@ -33,7 +33,7 @@ Otherwise Sized, and the order's step, with counted = old.picked, or 0 without c
 - Any other Place, and any Replace: for any entry that holds, ends or reduces an offer of its own owner's that its walk would end. Past 1,024 waiting Places, or while down, a Place does not wait.
 
 **Holds.** A Replace that waits, or a Place that waits for sweeps, holds from its arrival the picks of the one step that it would make then (a fok too, even if short). Any other Place only *wants* them. It holds nothing if it is post-only, has under 4.5 s to live or is a Replace behind its owner's Stop, or the market is down, or it is a Replace that would place nothing, or whose old order an earlier waiting End or Replace names.
-A Replace whose old order is still to be created by a waiting entry holds for its full signed size. When its own wait is over, or its old order has filled, it lets go; if it must then wait, it holds anew. A hold ends with its offer. Held lots are not on offer, so later orders pass them, and may rest across them.
+A Replace whose old order is still to be created by a waiting entry holds for its full signed size. When its own wait is over, or its old order has filled, it lets go; if it must then wait, it holds anew. One that began to wait while down holds anew once the book is up, no best bid and ask cross, and no parked order's turn is as early as its date. A hold ends with its offer. Held lots are not on offer, so later orders pass them, and may rest across them.
 
 **Order of work,** after every input: a large order's next step; uncrossing, if any order is parked, or unless an order or sweep is due that arrived before the cross's later order rested; waiters whose wait is over, oldest first; new entries.
 

@@ -17,3 +17,5 @@
 **Still open.** A second reading noted that a later order still goes first once the place has held it up for long. The edit is now told so, but has lost its turn. `known_issue_a_place_is_lost_to_an_order_that_it_holds_up` is expected to fail.
 
 **In format 7** ([1000](../1000-one-matching.md)) a replacement holds the offers that it would take, for as long as it waits. One that comes while the other group is out of reach still holds nothing, and keeps its expected failure. Test in `market`: `turns::a_replacement_keeps_its_offer_behind_an_order_of_many_fills`.
+
+**Since fixed.** An edit that came while its book was down now holds when that comes up. It does so in its turn: after the crosses from before its date, and ahead of later ones ([1200](../1200-one-rule-for-crosses.md)). Holding at once would have passed earlier saved bids, and holding after all crosses would have lost to later asks. Tests: `turns::an_edit_that_comes_while_the_other_group_is_out_of_reach_holds_from_the_healing`, and in `book` `an_edit_from_an_outage_holds_in_its_turn_*`.

@@ -68,9 +68,8 @@ impl Book {
             self.need_of(&waiter.arrival, number).filter(|_| waiter.needs.len() == 1)
         {
             self.state.waiting.park(number, need);
-        } else if let Some(Waiter { arrival, holding, .. }) = self.state.waiting.remove(number) {
-            self.let_go(number, &holding);
-            self.decide(number, arrival, true);
+        } else {
+            self.decide_anew(number);
         }
     }
 
@@ -116,7 +115,37 @@ impl Book {
             holds.then(|| self.hold(number, &mut waiter, plan));
         }
         waiter.subjects.extend(tied.iter().flat_map(|tied| self.uses(tied.slot)));
+        if self.state.down.is_some() && matches!(waiter.arrival.entry, Entry::Replace(_)) {
+            self.state.waiting.owed_holds.insert(number);
+        }
         self.state.waiting.insert(number, waiter);
+    }
+
+    /// The next replacement from an outage to hold, once the crosses from before its date have been cleared.
+    pub(crate) fn next_to_hold(&self) -> Option<u64> {
+        let number = *self.state.waiting.owed_holds.first()?;
+        let date = self.state.waiting.get(number)?.arrival.entry.placing()?.date;
+        let is_behind = self.crossing().is_some()
+            || self.first_parked().is_some_and(|first| self.orders[first].since <= date);
+        (self.state.down.is_none() && !is_behind).then_some(number)
+    }
+
+    /// One whose wait is over runs in its turn instead.
+    pub(crate) fn hold_late(&mut self, number: u64) {
+        self.state.looks += VISIT;
+        self.state.waiting.owed_holds.remove(&number);
+        self.state.waiting.note_fence(number, self.state.fence, self.state.numbered);
+        let waiter = self.state.waiting.get(number);
+        if waiter.is_some_and(|waiter| self.need_of(&waiter.arrival, number).is_some()) {
+            self.decide_anew(number);
+        }
+    }
+
+    fn decide_anew(&mut self, number: u64) {
+        if let Some(Waiter { arrival, holding, .. }) = self.state.waiting.remove(number) {
+            self.let_go(number, &holding);
+            self.decide(number, arrival, true);
+        }
     }
 
     fn apply(&mut self, &Arrival { ticket, ref entry, .. }: &Arrival, number: u64) {

@@ -201,6 +201,7 @@ impl Book {
             || self.dead_top().is_some()
             || self.crossing().is_some()
             || self.first_parked().is_some()
+            || self.next_to_hold().is_some()
     }
 
     /// The work done since this was last asked, in offers visited (D24).
@@ -242,6 +243,8 @@ impl Book {
         } else if let Some(running) = self.state.running.take() {
             self.emit(Event::Released(running.ticket));
             self.run(running);
+        } else if let Some(number) = self.next_to_hold() {
+            self.hold_late(number);
         } else if self.first_parked().is_some() || self.has_cross_first() {
             self.uncross();
         } else if let Some(number) = self.state.waiting.pop_due() {

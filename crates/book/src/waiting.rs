@@ -57,6 +57,8 @@ pub struct Waiting {
     due: BTreeSet<(bool, u64)>,
     /// The lots of each offer that each waiter holds. They add up to its `held`.
     pub holds: BTreeMap<(Slot, u64), Lots>,
+    /// The replacements that could hold nothing, since the book was down.
+    pub owed_holds: BTreeSet<u64>,
     /// The waiters that are plain orders or sweeps.
     orders: usize,
 }
@@ -117,6 +119,7 @@ impl Waiting {
     pub fn remove(&mut self, number: u64) -> Option<Waiter> {
         let waiter = self.waiters.remove(&number)?;
         self.due.remove(&waiter.turn(number));
+        self.owed_holds.remove(&number);
         waiter.needs.iter().for_each(|need| _ = self.parked.remove(&(*need, number)));
         waiter.subjects.iter().for_each(|subject| _ = self.by_subject.remove(&(*subject, number)));
         self.orders -= usize::from(waiter.is_order());

@@ -412,3 +412,18 @@ fn no_plain_order_waits_while_its_book_is_down() {
         assert_eq!(ruling(&events, 2), Some(Ruling::Rests));
     }
 }
+
+#[test]
+fn an_edit_from_an_outage_holds_in_its_turn_among_the_orders_that_cross() {
+    for (rival_date, winner) in [(20, 4), (40, 3)] {
+        let mut rig = book_of(&[order(1, 1, (Buy, 100, 1)), order(2, 2, (Sell, 110, 1))]);
+        rig.now = 100;
+        rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
+        rig.enter(Sell, &replace(2, Placing { date: 30, ..order(3, 2, (Sell, 100, 1)) }), 1);
+        rig.place(Placing { date: rival_date, ..order(4, 3, (Sell, 100, 1)) });
+        let mut events = rig.call(|book, now| book.set_down(None, now));
+        events.extend(rig.place(ioc(5, 4, (Sell, 100, 1))));
+        events.extend(rig.pass(1));
+        assert_eq!(trades(&events), [(winner, 1, 1)]);
+    }
+}

@@ -143,7 +143,7 @@ impl<'a> Enders<'a> {
             Cause::Cancel(by) => self.naming(id).any(|(ender, _)| *ender == by),
             Cause::Replaced => self.naming(id).any(|(_, ender)| ender.receipt().is_some()),
             Cause::CancelAll => self.all.contains_key(&(act.request.owner, id.group)),
-            Cause::Expired => order.expires_at.is_some_and(|expiry| expiry <= time),
+            Cause::Expired => self.view.has_expired(id, order, time),
             Cause::WouldTake => order.tif == Tif::PostOnly,
             // `reasons` and `book::hidden` judge these.
             Cause::SelfTrade | Cause::Delisted | Cause::Contended => true,

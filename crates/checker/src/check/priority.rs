@@ -3,7 +3,7 @@
 //! This needs only what brokers serve to traders, so it also holds beside a replay. [`super::book`] judges every pick, from
 //! whole commits. An offer's claims show what was reserved, but not what came back, or what a waiting edit held. So it
 //! counts as free only if it would be with nothing given back, and an order that was sent later still got some of it.
-//! Nor do they show a pick whose fill failed before its grant. Where the keeper's commits are known, those tell.
+//! Nor do they show a pick whose fill failed before its grant, or a hold that was let go. Where the keeper's commits are known, those tell.
 
 use super::book::{Happening, follow, lots_of, rank};
 use super::view::{Act, Payment, View};
@@ -108,7 +108,7 @@ fn books<'a>(view: &'a View) -> BTreeMap<(u64, Side), Vec<Rung<'a>>> {
 /// What the keepers' commits show of the moment at which each order ran.
 #[derive(Default)]
 struct Picked {
-    /// Each order, with the offers that had no lot left unpicked once it had run (D4).
+    /// Each order, with the offers that had no lot left that was neither picked nor held, once it had run (D4, D12).
     offers: BTreeSet<(Id, Id)>,
     /// The lots that each order picked, whether or not they settled.
     lots: BTreeMap<Id, u64>,
@@ -120,7 +120,11 @@ impl Picked {
         follow(view, |book, happening| {
             let Happening::Runs(waiter, picks) = *happening else { return };
             let [want] = book.wants(waiter.entry)[..] else { return };
-            let spent = book.within(want).filter(|it| it.free() <= lots_of(picks, Some(it.id())));
+            let unheld = book.left_for(want, false, picks);
+            let spent = book.within(want).filter(|offer| match offer.is_sure {
+                true => !unheld.iter().any(|it| it.0.id() == offer.id()),
+                false => offer.free() <= lots_of(picks, Some(offer.id())),
+            });
             picked.offers.extend(spent.map(|it| (want.id, it.id())));
             *picked.lots.entry(want.id).or_default() += lots_of(picks, None);
         });

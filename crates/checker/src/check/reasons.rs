@@ -44,7 +44,7 @@ fn explains(
     let old = || view.acts.get(&order?.replaces?);
     let takes_back = |it: &Act| matches!(it.action, Action::Cancel { order } | Action::Reduce { order, .. } if *order == id);
     Some(match reason {
-        Reason::Expired => order?.expires_at.is_some_and(|time| time <= answer.time),
+        Reason::Expired => view.has_expired(id, order?, answer.time),
         Reason::CancelledFirst => view.acts.values().any(takes_back),
         Reason::WouldTake => has_rival(view, act, answer),
         Reason::AlreadyFilled => old()?.counted() + old()?.filled() >= order?.limit.lots,

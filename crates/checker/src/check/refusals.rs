@@ -130,7 +130,7 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
                 view.acts[old].resting().is_some_and(|it| it.limit.lots == least + reserved)
             }
             Reason::AlreadyFilled => counted >= limit.lots,
-            Reason::Expired => order.expires_at.is_some_and(|time| time <= answer.time),
+            Reason::Expired => view.has_expired(id, order, answer.time),
             Reason::Stopped => view.acts.values().any(|it| may_stop(it, act)),
             Reason::NotAuthorised => act.request.signer.is_some(),
             // Its funds were promised, but the old offer's fills may have used some of them.

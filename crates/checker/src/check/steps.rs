@@ -1,9 +1,9 @@
 //! Each fill's steps, each book's moves and each action's answer, from the groups' whole commits. A record that was made beside a replay has none.
 
-use crate::entries::{Entry, Move, Pick, Placing, Word};
+use crate::entries::{Ending, Entry, Move, Pick, Placing, Ruling, Word};
 use crate::evidence::Certified;
 use crate::log::Event;
-use crate::wire::{FillId, Id, Key, Message, Record, Ref, Side, Step, Trade};
+use crate::wire::{Cause, FillId, Id, Key, Message, Reason, Record, Ref, Side, Step, Trade};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 #[derive(Default)]
@@ -45,6 +45,8 @@ pub struct Steps<'a> {
     pub ends: HashMap<Id, (&'a Certified, u64)>,
     /// By keeper, sender and number, where the keeper said that each entry had taken effect.
     pub done: HashMap<(u16, u16, u64), Ref>,
+    /// The keeper's time at which it first told a sender that each bid had expired (D14).
+    pub expired: HashMap<Id, u64>,
     /// The replacements that their book turned down, and that came again as plain orders (D12).
     pub entered_again: HashSet<Id>,
     replacements: HashSet<Id>,
@@ -129,6 +131,12 @@ impl<'a> Steps<'a> {
                 for word in &sent.replies {
                     if let Word::Done(number) = *word {
                         self.done.insert((found.at.group, to, number), found.at);
+                    }
+                    if let Word::Ruled(id, Ruling::Ended(ending)) = *word
+                        && let Ending::Closed(Cause::Expired) | Ending::Refused(Reason::Expired) =
+                            ending
+                    {
+                        self.expired.entry(id).or_insert(found.time);
                     }
                     let Word::Picked(fill, picks) = word else { continue };
                     self.fills.entry(*fill).or_default().picks =

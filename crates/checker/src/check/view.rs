@@ -345,6 +345,12 @@ impl<'a> View<'a> {
         act.legs().into_iter().flat_map(|(limit, _)| both(limit)).collect()
     }
 
+    /// Whether an order had expired when its group's time was `time`. For a bid, the keeper's clock may say so first (D14).
+    pub fn has_expired(&self, id: Id, order: &Order, time: u64) -> bool {
+        let time = self.steps.expired.get(&id).map_or(time, |keepers| time.max(*keepers));
+        order.expires_at.is_some_and(|expiry| expiry <= time)
+    }
+
     /// Where a setting took effect, whether or not a client heard of that.
     pub fn setting(&self, id: Id, act: &Act<'a>) -> Option<&'a Certified> {
         let is_it = |it: &&Certified| matches!(it.record, Record::Acknowledged { id: of, .. } | Record::Noted { id: of, .. } if of == id);

@@ -1,8 +1,10 @@
 //! Claims that are served out of turn.
 
 use crate::forgery::Forgery;
+use crate::story::{place, placing};
+use harbourline_checker::entries::{Move, Ticket};
 use harbourline_checker::evidence::Certified;
-use harbourline_checker::wire::{Action, Claim, Record, Tif};
+use harbourline_checker::wire::{Action, Claim, Record, Side, Tif};
 
 #[test]
 fn a_queued_or_a_hidden_claim_is_caught() {
@@ -45,4 +47,29 @@ fn an_ioc_that_leaves_a_free_offer_is_caught() {
         _ => {}
     });
     assert!(forgery.says("best offer first", "came up short"));
+}
+
+#[test]
+fn an_ioc_may_leave_an_offer_only_if_a_waiting_order_holds_it() {
+    let is_caught = |holds| {
+        let mut forgery = Forgery::new().resign(|action| match action {
+            Action::Place(order) if order.tif == Tif::Ioc => order.limit.lots += 1,
+            _ => {}
+        });
+        // On each side of each book, an order that wants everything waits for good.
+        for found in forgery.steps().flatten() {
+            let Record::Ran { market, moves } = &mut found.record else { continue };
+            for (side, price) in [(Side::Buy, u64::MAX), (Side::Sell, 1)] {
+                let mut order = placing(1, side, 1 << 40, price, Tif::Ioc);
+                order.limit.market = *market;
+                let ticket = Ticket { side, number: u64::MAX };
+                let waits = [Move::Entered(ticket, place(order)), Move::Waits { ticket, holds }];
+                if matches!(moves.first(), Some(Move::Entered(..))) {
+                    moves.splice(..0, waits);
+                }
+            }
+        }
+        forgery.says("best offer first", "came up short")
+    };
+    assert_eq!([true, false].map(is_caught), [false, true]);
 }

@@ -1,10 +1,11 @@
 //! Offers that end too soon or too late, and safeguards that fail.
 
 use crate::forgery::{Forgery, change};
+use harbourline_checker::entries::{Ending, Replies, Ruling, Word};
 use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{Call, Event, Outage, Reply};
 use harbourline_checker::signing::action_id;
-use harbourline_checker::wire::{Action, Bytes, Cause, Reason, Record};
+use harbourline_checker::wire::{Action, Bytes, Cause, Message, Reason, Record};
 
 #[test]
 fn a_lost_receipt_or_a_dropped_offer_is_caught() {
@@ -111,4 +112,23 @@ fn an_offer_that_its_owner_passed_is_gone_only_in_a_fault_and_if_no_later_order_
     assert!(breaches(false, true, false) > 0);
     assert!(breaches(true, false, false) > 0);
     assert!(breaches(true, true, true) > 0);
+}
+
+#[test]
+fn an_offer_that_closes_ahead_of_its_expiry_is_caught_unless_its_keepers_clock_was_there() {
+    let is_caught = |keepers_time| {
+        let mut forgery = Forgery::new();
+        let (order, close) = forgery.pick(|it| match it.record {
+            Record::Closed { order, cause: Cause::Expired, .. } => Some((order, it.clone())),
+            _ => None,
+        });
+        forgery.lists().flatten().filter(|it| it.at == close.at).for_each(|it| it.time = 0);
+        let replies = vec![Word::Ruled(order, Ruling::Ended(Ending::Closed(Cause::Expired)))];
+        let message = Message::Replies(Replies { replies, question: None, time: keepers_time });
+        let record = Record::Sent { to: 99, sequence: 1, ack: 0, message };
+        let ruling = Certified { record, time: keepers_time, ..close };
+        forgery.steps().next().unwrap().insert(0, ruling);
+        forgery.says("no receipt lost", "closed by Expired")
+    };
+    assert_eq!([0, u64::MAX].map(is_caught), [true, false]);
 }

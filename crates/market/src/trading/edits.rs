@@ -7,7 +7,7 @@ use crate::bounds::ENDS;
 use crate::tables::{Key, Lookup, Mark};
 use crate::trading::Manner;
 use crate::trading::errands::EntryId;
-use harbourline_types::{Atoms, Height, MarketId, Order, Reason, Replaced};
+use harbourline_types::{Atoms, Height, Lots, MarketId, Order, Reason, Replaced};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -51,6 +51,8 @@ pub struct Vacated {
     /// It counts only the orders before that one.
     pub old: Replaced,
     pub bond: Atoms,
+    /// Its lots that no fill held here. The book may have picked them all the same, for a fill that has failed.
+    pub free: Lots,
 }
 
 /// One owner's, while it has any.

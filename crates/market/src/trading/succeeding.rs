@@ -32,7 +32,8 @@ impl Exchange {
         let old = Replaced { order: offer.key.id(self.cx.group), filled, reserved, counted };
         let keeps_bond = reserved > 0 || self.awaits_count(slot);
         let freed = self.escrow_above_reserved(slot) + if keeps_bond { 0 } else { bond };
-        self.trading.edits.vacate(&id, Vacated { old, bond });
+        let free = offer.unreserved();
+        self.trading.edits.vacate(&id, Vacated { old, bond, free });
         self.close_order(slot, CloseCause::Replaced, out);
         self.trading.edits.pass_on(&id, freed);
     }
@@ -166,9 +167,14 @@ impl Exchange {
         };
         let has_all_traded = old.filled >= vacated.old.filled + vacated.old.reserved
             && (!edit.counts_picks || old.counted >= vacated.old.counted + old.filled);
+        let is_cut = self.is_cut(party, &edit, old);
+        let is_borne_out = |reason| match reason {
+            Reason::NothingToReplace => vacated.free == 0,
+            _ => is_cut || old.counted >= edit.order.limit.lots,
+        };
         let verdict = match edit.refusal.map(|it| (it.reason, it.is_clear)) {
-            Some((Reason::AlreadyFilled | Reason::NothingToReplace, is_clear))
-                if !has_all_traded =>
+            Some((reason @ (Reason::AlreadyFilled | Reason::NothingToReplace), is_clear))
+                if !(has_all_traded && is_borne_out(reason)) =>
             {
                 if is_clear {
                     Ok(())
@@ -176,9 +182,7 @@ impl Exchange {
                     Err(Reason::Contended)
                 }
             }
-            Some((Reason::AlreadyFilled, _)) if self.is_cut(party, &edit, old) => {
-                Err(Reason::CancelledFirst)
-            }
+            Some((Reason::AlreadyFilled, _)) if is_cut => Err(Reason::CancelledFirst),
             None | Some((Reason::InsufficientFunds | Reason::InDoubt, true)) => Ok(()),
             Some((reason, _)) => Err(reason),
         };

@@ -54,14 +54,36 @@ fn a_saved_bid_that_crosses_an_ask_which_its_owner_cancels_is_not_passed_at_the_
 }
 
 #[test]
-fn a_sweep_is_not_told_that_a_saved_bid_is_gone() {
+fn a_sweep_is_not_told_that_a_bid_on_its_way_to_the_book_is_gone() {
     let mut s = Script::new(3, 4);
     s.deaf.insert(BASE);
     let bid = s.place(OWNER, buy(100, 1), Gtc);
-    s.answer(bid);
+    s.run_for(20);
     let sweep = s.sweep(OTHER, &[(sell(100, 1), &[bid])]);
-    s.run_for(5);
+    s.run_for(20);
     s.deaf.clear();
     s.run_for(12_000);
-    assert!(matches!(s.outcome(sweep), Ok(1) | Err(Reason::GroupUnreachable)));
+    assert_eq!(s.outcome(sweep), Ok(1));
+}
+
+#[test]
+fn an_edit_is_not_told_that_its_offer_has_traded_if_this_group_refused_those_picks() {
+    for (picked, size) in [(2, 3), (1, 1)] {
+        let mut s = Script::new(3, 4);
+        let old = s.rest(OWNER, buy(100, 2));
+        // The sender hears of the picks only after their deadline, so it never reserves them.
+        s.deaf.insert(QUOTE);
+        s.place(OTHER, sell(100, picked), Ioc);
+        s.run_for(1_900);
+        let new = Order { replaces: Some(old), ..Order::new(buy(90, size), Gtc) };
+        let edit = s.order(OWNER, new);
+        s.run_for(300);
+        s.deaf.clear();
+        s.run_for(12_000);
+        assert!(s.settled(BASE).is_empty());
+        match s.answer(edit) {
+            Record::Escrowed(receipt) => assert_eq!(receipt.offer, Some(buy(90, size))),
+            answer => panic!("it does not rest: {answer:?}"),
+        }
+    }
 }

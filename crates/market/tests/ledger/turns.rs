@@ -373,8 +373,7 @@ fn no_later_order_takes_an_offer_that_gave_way_in_a_match_with_an_older_one() {
 }
 
 #[test]
-#[should_panic(expected = "the edit had no place")]
-fn known_issue_an_edit_that_comes_while_the_other_group_is_out_of_reach_has_no_place() {
+fn an_edit_that_comes_while_the_other_group_is_out_of_reach_holds_from_the_healing() {
     let later_pays = |is_cut: bool| {
         let mut s = Script::delaying((2, 3), 900);
         s.rest(0, buy(100, 1));

@@ -1,0 +1,24 @@
+# The checker's rare failures
+
+With [1200](1200-one-rule-for-crosses.md) in, the suite's runs were repeated side by side on a busy machine, and each failure was traced from its record. No run's seed, load or limits changed.
+
+## Faults of the product
+
+- [An edit was told that its offer had traded](bugs/edit-told-its-offer-had-traded.md).
+
+## Corrections of the checker, for a second reader
+
+| Check | The record | The rule | The model now | Forged records |
+|---|---|---|---|---|
+| best offer first | An ioc passed a bid that a waiting edit held. The edit's old offer then ended as a self-trade, so it took nothing. | D12: later orders pass what is held. | It took a holder to end up with its lots. Where a record has the keeper's commits it now asks those, as "no offer is passed" does. | `an_ioc_may_leave_an_offer_only_if_a_waiting_order_holds_it` |
+| no receipt lost | A bid closed as expired 31 ms early by its own group's time. The keeper's was past the expiry. | D14: the keeper picks no offer from its expiry on. `the_earlier_clock_ends_a_bid` and the audit have always had this, and D14 now says it. | An order has also expired if its keeper ruled so, in a commit dated from its expiry on. | `an_offer_that_closes_ahead_of_its_expiry_*` |
+
+## A run that had nothing to check
+
+Seed 3 trades for 10 s, and kills all peers after about 3. On a slow machine the one session's switch that it had time for was refused as expired, and "the record has nothing to check this on" failed it, twice. The scenes for switches and revocations now go on, for up to 20 s, until one try has worked.
+
+## Starved runs
+
+Some runs broke only limits of time: "pending at most 10 s", "every fill ends", "crossed books clear". In each the median wait was 0.96 to 1.95 s, where it is usually under 0.3, and the checker's own timer had stalled for much of the run. One that was traced had a book down for 21 s after an outage, since no question was answered within 2 s. No fill could have met its deadline then either.
+
+The cause was ours. Linux gives each session one share of the processors, whatever its priority, so eight networks in one session had as much as one compiler. With a session for each network these failures ended. They match the "crossed for 10 to 12 s" of [1030](1030-checking-the-one-book-from-outside.md), which was seen with 150 runnable threads.
