@@ -86,7 +86,7 @@ fn a_cancel_all_that_is_acknowledged_before_its_orders_close_is_caught() {
 #[test]
 fn an_offer_that_its_owner_passed_is_gone_only_in_a_fault_and_if_no_later_order_has_it() {
     // All takes are told that their offers are gone. Each offer's own answer stands for that of an order which passed it.
-    let breaches = |is_listed: bool, has_outage: bool, has_trades: bool| {
+    let is_caught = |is_listed: bool, has_outage: bool, has_trades: bool| {
         let mut forgery = Forgery::calm();
         for event in &mut forgery.0 {
             let Event::Posted { id, call: Call { reply: Reply::Answer(records), .. }, .. } = event
@@ -106,12 +106,12 @@ fn an_offer_that_its_owner_passed_is_gone_only_in_a_fault_and_if_no_later_order_
         let outage = Outage { from_ms: 0, to_ms: u64::MAX / 2, groups: Vec::new() };
         forgery.0.extend(has_outage.then_some(Event::Outage(outage)));
         let forgery = forgery.without(|it| !has_trades && it.record.settlement().is_some());
-        forgery.breaches("offers stay fillable").len()
+        forgery.says("offers stay fillable", "could not take")
     };
-    assert_eq!(breaches(true, true, false), 0);
-    assert!(breaches(false, true, false) > 0);
-    assert!(breaches(true, false, false) > 0);
-    assert!(breaches(true, true, true) > 0);
+    assert!(!is_caught(true, true, false));
+    assert!(is_caught(false, true, false));
+    assert!(is_caught(true, false, false));
+    assert!(is_caught(true, true, true));
 }
 
 #[test]
