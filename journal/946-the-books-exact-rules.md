@@ -35,7 +35,7 @@ Otherwise Sized, and the order's step, with counted = old.picked, or 0 without c
 **Holds.** A Replace that waits, or a Place that waits for sweeps, holds from its arrival the picks of the one step that it would make then (a fok too, even if short). Any other Place only *wants* them. It holds nothing if it is post-only, has under 4.5 s to live or is a Replace behind its owner's Stop, or the market is down, or it is a Replace that would place nothing, or whose old order an earlier waiting End or Replace names.
 A Replace whose old order is still to be created by a waiting entry holds for its full signed size. When its own wait is over, or its old order has filled, it lets go; if it must then wait, it holds anew. One that began to wait while down holds anew once the book is up, no best bid and ask cross, and no parked order's turn is as early as its date. A hold ends with its offer. Held lots are not on offer, so later orders pass them, and may rest across them.
 
-**Order of work,** after every input: a large order's next step; uncrossing, if any order is parked, or unless an order or sweep is due that arrived before the cross's later order rested; waiters whose wait is over, oldest first; new entries.
+**Order of work,** after every input: a large order's next step; uncrossing, if any order is parked, or unless an edit, a sweep or an order that waits for sweeps is due that arrived before the cross's later order rested (if the first due order is a plain one, only those that wait for sweeps count); waiters whose wait is over, oldest first; new entries.
 
 **Uncrossing** (not while down; each step is a `Move::Uncrosses`; [1200](1200-one-rule-for-crosses.md) has the reasons): an order's *turn* is a time, and then its rank. The time is that at which it rested. If the book was then down it is its date, but no later than that, and for a bid no earlier than the last Released of a bid while up.
 If the best bid and ask on offer cross, the one with the later turn is parked. With no cross, the parked order with the earliest turn comes back. If it is then the later of a best bid and ask that cross, it is the taker, in the same step.

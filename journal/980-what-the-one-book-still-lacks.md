@@ -1,7 +1,7 @@
 # What the one book still lacks
 
 The one book is the only matching ([1000](1000-one-matching.md)). [946](946-the-books-exact-rules.md) has its exact rules.
-This entry first listed sixteen bugs and four leads. [1010](1010-a-self-trade-is-a-cancel.md), [1011](1011-an-edit-counts-what-has-traded.md) and [1012](1012-hidden-lots-and-crosses.md) say how most went. This is what is left.
+This entry first listed sixteen bugs and four leads. [1010](1010-a-self-trade-is-a-cancel.md), [1011](1011-an-edit-counts-what-has-traded.md) and [1012](1012-hidden-lots-and-crosses.md) say how most went. This is what was left. [1220](1220-the-one-books-gate.md) follows up seed 21000072, the expiry, the race, the own offer and the upgrade.
 
 ## How it has been tried since
 

@@ -1,6 +1,6 @@
 # An ask's trade can be dated after its expiry
 
-**Found by** a tester, on real peers. It is open.
+**Found by** a tester, on real peers. A proof now shows the pick. The trade's date is unchanged.
 
 **How it shows.** An ask is picked in time, but its certificate is dated at or after its signed expiry. That was 7 ms late in a plain run, and 407 and 449 ms with slow frames. Prices, sizes and balances are right, and the audit passes. It breaks D14, and the changelog's "none is dated after an expiry".
 
@@ -24,6 +24,12 @@ A sweep's grant is dated in the same way, but was not tried.
 | The sender refuses every pick that it cannot date in time | A short fill with no fault, which puts the market down for a round trip at anyone's will |
 | The certificate states the pick's time beside the trade's date | A new field in the pledges, for every client, the audit and the checker. No watermark need wait, even for bids. |
 
-The last looks best, since it alone covers every case with no refusal. The sender must bound that time as it bounds `Replies::time`.
+The last looked best. But a panel of format 6 must read the pledges of an appeal between two groups of format 7, so they keep their encoding.
 
-**Tests.** Expected to fail, in the ledger's `known_issues`, one for each row of the first table: `known_issue_*_after_its_expiry`.
+**What was done.** The keeper already certifies the moment of each pick, by the `Claimed` on the ask or by the ask's own Open. A proof of a limit now carries that record for each trade that is dated at or after the signed expiry, prints it as `picked`, and shows a broken promise unless it is earlier. That covers all three rows and sweeps, with no new field, refusal or wait for a watermark. Before, `prove limit` printed the expiry and the dates, and checked neither.
+
+A proof that lacks the record says so under `not shown`, and does not fail. Files that format 6 saved never have it. The client asks each member before it settles for that.
+
+**What this gives up.** D14 said that every such trade is *dated* before the expiry. For an ask it now says *picked*. A trade's `time` can still be a hop later than the expiry, so the tester's script, which compares those two, still fails. An ordinary certificate does not show the pick. Each way to move the date was worse, as the table says.
+
+**Tests.** In `market`, `one_book::expiry::a_proof_shows_*`: the three rows and a sweep, each also with the record left out, and with the keeper's history signed anew to pick at the expiry. They replace four expected failures that asserted the date. The audit already fails a late pick (`doctored::an_offer_is_picked_after_its_expiry`). No test has a member hide the record from the client.

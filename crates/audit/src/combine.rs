@@ -151,6 +151,7 @@ impl Whole<'_> {
             let bad = |(at, filled): &(_, _)| Some(self.certificate(filled).err()?.at(*at));
             found.extend(certificates.iter().find_map(bad));
             found.extend(self.jumps(group));
+            found.extend(self.late_self_trades(group));
             found.extend(self.overtakings(group));
             found.extend(self.pairings(group));
             found.extend(self.acknowledgements(group));
@@ -159,6 +160,16 @@ impl Whole<'_> {
         found.extend(self.false_refusal());
         found.extend(witnesses.iter().find_map(|witness| self.witness(witness)));
         found
+    }
+
+    /// An offer may end for a self-trade from before an upgrade, if either group had told of that (D25).
+    fn late_self_trades(&self, group: &Group) -> Option<Violation> {
+        let own = &group.summary.evidence;
+        let (at, id, _) = own.ended_as_passed.iter().find(|(_, id, other)| {
+            let other = self.groups.get(other).map(|it| &it.summary.evidence);
+            !own.passed.contains(id) && other.is_some_and(|it| !it.passed.contains(id))
+        })?;
+        Some(fault!(StaysFillable, "{id} is ended, though no order has passed it").at(*at))
     }
 
     /// The keeper and the sender of each pair that has said anything of a book.

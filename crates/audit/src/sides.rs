@@ -5,7 +5,7 @@ use crate::summary::{Packed, Spot, record_at, shorten};
 use crate::violation::{Check, Violation, fault, require};
 use crate::{Map, Set};
 use harbourline_types::book::Entry;
-use harbourline_types::{ActionId, Digest, FillId, GroupId, Millis, codec};
+use harbourline_types::{ActionId, Digest, FillId, GroupId, Lots, Millis, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// An entry, as either group has it.
@@ -57,6 +57,8 @@ pub(crate) struct Sent {
     pub closed_on_word: Vec<(Spot, ActionId, u64)>,
     /// By its entry's number, from when and until when a bid may have lacked lots that the book offered.
     pub withdrawn: Packed<(u64, Millis, Option<Millis>)>,
+    /// The same for a bid that has been reduced, from then on, to these lots.
+    pub reduced: Packed<(u64, Millis, Lots)>,
     pub answers: Packed<Answer>,
     /// By a bid's entry, the asks that its answer lists. `None` stands for those that it had no room for.
     pub listed: Packed<(u64, Option<ActionId>)>,
@@ -150,10 +152,15 @@ impl Sides<'_> {
         for (number, from, until) in unpacked(&sent.withdrawn) {
             withdrawn.entry(number).and_modify(|all| all.push(from..=until.unwrap_or(Millis::MAX)));
         }
+        let mut reduced = Map::from_iter(withdrawn.keys().map(|number| (*number, Vec::new())));
+        for (number, from, lots) in unpacked(&sent.reduced) {
+            reduced.entry(number).and_modify(|all| all.push((from, lots)));
+        }
         unpacked(&sent.answers).find_map(|Answer { fill, at, time, is_grant }| {
             let short = short.get(&fill).filter(|short| short.is_aborted != is_grant)?;
             let had_ended = |bid: &Bid| {
                 withdrawn[&bid.number].iter().any(|during| during.contains(&time))
+                    || reduced[&bid.number].iter().any(|it| it.0 <= time && it.1 < bid.lots)
                     || bid.expires_at.is_some_and(|end| end <= time)
             };
             let is_excused = short.is_whole && short.left_out.iter().any(had_ended);

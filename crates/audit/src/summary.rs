@@ -75,6 +75,10 @@ pub(crate) struct Evidence {
     /// What those two are of, and the same for each era before. No book outlives an upgrade (D25).
     pub era: Era,
     pub earlier: BTreeMap<Era, Books>,
+    /// The offers that this group has said their owners' orders passed, in any era (D8).
+    pub passed: BTreeSet<ActionId>,
+    /// The offers from an earlier book that it has ended with no other cause, each with its market's other group.
+    pub ended_as_passed: Vec<(RecordRef, ActionId, GroupId)>,
     /// The groups that this one has admitted, and those for which it has spoken before that (L6).
     pub joined: Vec<(RecordRef, Newcomer)>,
     pub approved: Vec<Newcomer>,

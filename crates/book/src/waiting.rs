@@ -189,11 +189,17 @@ impl Waiting {
         !self.due.is_empty()
     }
 
-    /// Ends ahead of it run first, so it looks past a few of those.
+    /// The first due order that has a right to lots which have come back. Ends ahead of it run first, so it
+    /// looks past a few of those. A plain order has that right only against sweeps: it holds nothing
+    /// otherwise, and so runs at one moment, behind all that have rested meanwhile.
     pub fn first_due_order(&self) -> Option<u64> {
-        let takes = |it: &Waiter| it.is_order() || it.arrival.entry.placing().is_some();
-        let mut due = self.due.iter().map(|(_, number)| *number).take(MOST_ORDERS);
-        due.find(|number| self.get(*number).is_some_and(takes))
+        let due = self.due.iter().take(MOST_ORDERS);
+        let due = due.filter_map(|(_, number)| Some((*number, self.get(*number)?)));
+        let mut orders =
+            due.filter(|(_, it)| it.is_order() || it.arrival.entry.placing().is_some()).peekable();
+        let is_plain = matches!(orders.peek()?.1.arrival.entry, Entry::Place { .. });
+        let found = orders.find(|(_, it)| !is_plain || it.needs.contains(&Need::Sweeps));
+        found.map(|(number, _)| number)
     }
 
     pub fn pop_due(&mut self) -> Option<u64> {

@@ -122,6 +122,7 @@ impl Exchange {
         match event {
             Event::Entries { from, entries } => self.take_entries(from, *entries),
             Event::Replies { from, replies } => self.take_replies(from, *replies, out),
+            Event::Passed { from, offers } => self.end_passed(Some(from), offers, out),
             Event::FundsWanted { fill, open } => self.fund_or_wait(fill, open, out),
             // Anyone can make up a market's id, so nothing may be kept for one that this group never opened.
             Event::GrantWanted { fill, open }
@@ -191,6 +192,8 @@ impl Exchange {
             self.fire_switches(out);
             self.fire_busy_switches(out);
         }
+        let owed = std::mem::take(&mut self.trading.owed_ends);
+        self.end_passed(None, owed, out);
         self.begin_keeping(out);
         self.expire_offers(actions, out);
     }
@@ -261,7 +264,10 @@ impl Machine for Exchange {
         out.reserve(RECORDS_PER_INPUT * events + RECORDS_PER_ACTION * ahead.actions());
         self.clear_overdue(ahead.actions(), out);
         let (streams, requests) = inputs.split_at(streams);
+        self.keeper.is_gathering = true;
         self.take_inputs(streams, &mut ahead, out);
+        self.keeper.is_gathering = false;
+        self.follow_through(out);
         self.tend_books(out);
         self.take_inputs(requests, &mut ahead, out);
         self.pass_deadlines(out);

@@ -90,6 +90,20 @@ fn a_key_that_may_not_search_history_is_told_so_and_holds_up_nobody() {
     }
 }
 
+/// An order is sent again after 45 s, and its second answer has the same certificate.
+#[test]
+fn proceeds_are_spent_once_though_their_certificate_comes_twice() {
+    simulate(21_000_072, &[], false).unwrap();
+}
+
+/// In the first a market's last fill is refused. In the second a chain of edits counts picks that came back.
+#[test]
+fn a_successor_opens_at_once_and_an_edit_counts_only_trades() {
+    for seed in [23_000_281, 23_003_078] {
+        simulate(seed, &[], false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}
+
 #[test]
 fn two_sweeps_of_one_owner_do_not_wait_for_each_other() {
     simulate(7_209_697, &[], false).unwrap();
@@ -183,7 +197,7 @@ fn the_seeds_of_a_late_repeat_and_of_a_twins_stall_keep_every_promise() {
 
 #[test]
 fn the_audit_follows_a_book_through_false_entries_and_offers_that_die_aside() {
-    for seed in [20_000_027, 20_000_035, 20_000_066, 20_000_140, 20_000_993] {
+    for seed in [20_000_027, 20_000_035, 20_000_066, 20_000_140, 20_000_993, 23_002_752] {
         simulate(seed, &[], false).unwrap();
     }
 }

@@ -182,6 +182,26 @@ impl Entry {
     }
 }
 
+impl crate::Message {
+    /// The offers that it says their owners' orders have passed, and that are to end for that (D8).
+    pub fn passed_offers(&self) -> Vec<ActionId> {
+        const PASSED: Ruling = Ruling::Ended(Ending::Closed(CloseCause::SelfTrade));
+        let displaced = |entry: &Entry| match entry {
+            Entry::Displace { offer, .. } => Some(*offer),
+            _ => None,
+        };
+        let ruled = |reply: &Reply| match reply {
+            Reply::Ruled(offer, Ruling::Aside | PASSED) => Some(*offer),
+            _ => None,
+        };
+        match self {
+            Self::Entries(said) => said.entries.iter().filter_map(displaced).collect(),
+            Self::Replies(said) => said.replies.iter().filter_map(ruled).collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
 /// What a sender says to one keeper at the end of a commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entries {

@@ -49,6 +49,8 @@ pub struct Bid {
     pub number: u64,
     pub may_rest: bool,
     pub has_picks: bool,
+    /// The most that it may fill by itself.
+    pub lots: Lots,
     pub expires_at: Option<Millis>,
 }
 
@@ -59,6 +61,7 @@ impl From<&Offer> for Bid {
             number: offer.number,
             may_rest: offer.may_rest(),
             has_picks: offer.picked > 0,
+            lots: offer.order.limit.lots,
             expires_at: offer.order.expires_at,
         }
     }

@@ -8,7 +8,7 @@ use crate::summary::spot;
 use crate::violation::{Check, fault, require};
 use harbourline_types::book::{Entries, Entry, Placing, Scope, Stop};
 use harbourline_types::{
-    Action, ActionId, FillId, GroupId, KeyMark, Limit, MarketId, MarketState, Millis, Party,
+    Action, ActionId, FillId, GroupId, KeyMark, Limit, Lots, MarketId, MarketState, Millis, Party,
     Serial, Side, TimeInForce,
 };
 use std::collections::{BTreeMap, VecDeque};
@@ -138,7 +138,8 @@ impl Replay {
                 self.check_placing(&edit.order, Some((edit.old, edit.counts_picks)), number)
             }
             Entry::End { order: id, .. } => {
-                let may_end = self.orders.get(id).is_none_or(|order| self.may_end(order));
+                let may_end = self.orders.get(id).is_none_or(|order| self.may_end(order))
+                    || self.note_if_passed_before(*id);
                 require!(may_end, StaysFillable, "{id} is taken from its book without cause");
                 self.orders.note(id, |order| order.is_ending = true);
                 Ok(())
@@ -162,10 +163,11 @@ impl Replay {
                 require!(is_asked, StaysFillable, "{owner}'s offers are stopped without cause");
                 Ok(())
             }
-            Entry::Revoked { .. }
-            | Entry::Sweep(_)
-            | Entry::Displace { .. }
-            | Entry::Restore { .. } => Ok(()),
+            Entry::Displace { offer, .. } | Entry::Restore { offer, .. } => {
+                self.evidence.passed.insert(*offer);
+                Ok(())
+            }
+            Entry::Revoked { .. } | Entry::Sweep(_) => Ok(()),
         }
     }
 
@@ -310,6 +312,14 @@ impl Replay {
         let Some(order) = self.orders.get(id).filter(|order| order.entry > 0) else { return };
         let (keeper, number) = (self.genesis.pair(order.parts[0].limit.market).base, order.entry);
         self.sent_to(keeper).withdrawn.push((number, from, until));
+    }
+
+    /// A sender that is alone reduces a bid before its book does (D18), which then still picks by the old size.
+    pub(super) fn note_reduced(&mut self, id: &ActionId, lots: Lots) {
+        let Some(order) = self.orders.get(id).filter(|order| order.entry > 0) else { return };
+        let keeper = self.genesis.pair(order.parts[0].limit.market).base;
+        let reduced = (order.entry, self.time, lots);
+        self.sent_to(keeper).reduced.push(reduced);
     }
 
     /// Notes the asks that the answer of the bid `id` lists as ending.

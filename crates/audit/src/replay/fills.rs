@@ -130,6 +130,12 @@ impl Replay {
                 self.note_answered(*fill, false);
                 Ok(())
             }
+            Message::Fill(fill, Step::Refused(Reason::Malformed | Reason::Overloaded))
+                if is_new && fill.home != self.group =>
+            {
+                self.note_ungranted(*fill);
+                Ok(())
+            }
             Message::Entries(entries) if is_new => self.sent_entries(envelope.to, entries),
             Message::Replies(replies) if is_new => self.replied(envelope.to, (**replies).clone()),
             Message::Fill(fill, Step::Granted(trades)) if is_new => {

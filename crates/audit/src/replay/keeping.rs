@@ -10,7 +10,7 @@ use harbourline_types::book::{
     Ending, Entry, Move, Pick, Picks, Ran, Replies, Reply, Ruling, Sweeping, Ticket,
 };
 use harbourline_types::{
-    ActionId, FillId, GroupId, Lots, MarketId, Millis, RecordRef, Side, Trade,
+    ActionId, CloseCause, FillId, GroupId, Lots, MarketId, Millis, RecordRef, Side, Trade,
 };
 use std::collections::BTreeMap;
 
@@ -41,6 +41,8 @@ struct Said {
     moves: BTreeMap<MarketId, (RecordRef, Vec<Move>)>,
     /// The picks that it has granted or sent.
     picks: BTreeMap<(FillId, MarketId), (RecordRef, Picks)>,
+    /// The claims that could not take a grant, since they did not fit it or there was no room.
+    ungranted: Set<FillId>,
     replies: Vec<(RecordRef, GroupId, Replies)>,
     /// The sweeps that have left their books.
     swept: Set<(FillId, MarketId)>,
@@ -101,6 +103,10 @@ impl Replay {
                 said.or_insert((self.at, none)).1.picks.push(pick_of(trade));
             }
         }
+    }
+
+    pub(super) fn note_ungranted(&mut self, fill: FillId) {
+        self.keeping.commit.ungranted.insert(fill);
     }
 
     pub(super) fn replied(&mut self, to: GroupId, replies: Replies) -> Check {
@@ -207,7 +213,8 @@ impl Replay {
                 let bound = book.pick(market, picks)?;
                 let stated = said.picks.remove(&(fill, market)).map(|(_, picks)| picks);
                 let due = &bound.picks;
-                let is_same = stated.as_ref() == Some(due);
+                let is_same =
+                    stated.as_ref().map_or(said.ungranted.contains(&fill), |it| it == due);
                 require!(is_same, Priority, "fill {fill} should have {due:?}, but has {stated:?}");
                 book.open.insert(fill, bound);
             }
@@ -233,7 +240,10 @@ impl Replay {
             Move::Uncrosses => book.uncross()?,
             Move::Up => book.set_down(None),
             Move::Waits { ticket, holds } => book.note_wait(ticket, holds)?,
-            Move::Swept { picks, own_offers } => book.sweep(picks, own_offers)?,
+            Move::Swept { picks, own_offers } => {
+                self.evidence.passed.extend(&own_offers);
+                book.sweep(picks, own_offers)?
+            }
             Move::SweepEnded { ticket, has_settled } => {
                 let Attempt { sweep, picks, .. } = book.end_sweep(ticket, has_settled)?;
                 said.swept.insert((sweep.fill, market));
@@ -323,6 +333,9 @@ impl Replay {
         }
         let untold = &mut self.keeping.senders.entry(sender).or_default().untold;
         for (bid, ruling) in book.take_rulings() {
+            if ruling == Ruling::Ended(Ending::Closed(CloseCause::SelfTrade)) {
+                self.evidence.passed.insert(bid.id);
+            }
             untold.push(bid.id, ruling);
             // A reduction that its sender has done alone may still end it (D18).
             let is_overpicked = bid.has_picks && matches!(ruling, Ruling::Ended(Ending::Entry(_)));

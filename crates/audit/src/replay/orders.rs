@@ -47,6 +47,8 @@ pub(super) struct Order {
     pub signer: KeyMark,
     /// Whether it was giving way to its owner's order at an upgrade (O6).
     gave_way: bool,
+    /// Whether it has been in a book from before an upgrade.
+    had_book: bool,
     /// The number of the entry that gave it to another group's book; 0 until then.
     pub entry: u64,
     /// Whether an entry has asked its book to end it.
@@ -147,6 +149,7 @@ impl Order {
             number: 0,
             received: 0,
             gave_way: false,
+            had_book: false,
             signer: KeyMark::OWNER,
             entry: 0,
             is_ending: false,
@@ -267,8 +270,9 @@ impl Orders {
     }
 
     /// Takes every order out of its book, and gives those that rest, in order of receipt (D25).
-    pub fn carry(&mut self) -> Vec<ActionId> {
+    pub fn carry(&mut self, had_books: bool) -> Vec<ActionId> {
         for order in self.open.values_mut() {
+            order.had_book = had_books;
             (order.entry, order.is_ending, order.gave_way) = (0, false, order.claims.gives_way);
         }
         let resting = self.open.iter().filter(|(_, order)| order.rests());
@@ -608,13 +612,22 @@ impl Replay {
         if cause == CloseCause::Replaced && (!has_cause || self.vacated.contains_key(&id)) {
             self.vacated.insert(id, Vacated::of(order));
         }
-        if is_on_word {
+        if is_on_word && !(cause == CloseCause::SelfTrade && self.note_if_passed_before(id)) {
             self.note_closed_on_word(id);
         }
         self.change(id, |order| {
             (order.open, order.closing, order.owes_cause) = (false, true, false);
             Ok(())
         })
+    }
+
+    /// Whether an order of an earlier book may have passed `id`. That is then left for both histories to show.
+    pub(super) fn note_if_passed_before(&mut self, id: ActionId) -> bool {
+        let Some(order) = self.orders.get(&id).filter(|order| order.had_book) else { return false };
+        let Limit { market, side, .. } = order.parts[0].limit;
+        let other = self.genesis.pair(market).paying_group(side.opposite());
+        self.evidence.ended_as_passed.push((self.at, id, other));
+        true
     }
 
     /// O17.
@@ -628,8 +641,7 @@ impl Replay {
             reduction.ok_or_else(|| fault!(Signed, "{id} is no reduction of {offer}"))?;
         let may_claim = self.rules.has(Rule::ReducedClaims);
         if said.released > 0 {
-            // A sender that is alone does it before its book (D18).
-            self.note_withdrawn(&offer, self.time, None);
+            self.note_reduced(&offer, said.size.saturating_sub(said.counted));
         }
         self.change(offer, |order| {
             require!(

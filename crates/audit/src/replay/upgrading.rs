@@ -17,13 +17,14 @@ impl Replay {
         let books = (take(&mut evidence.kept), take(&mut evidence.sent));
         evidence.earlier.insert(evidence.era, books);
         evidence.era = (rules.0, if is_repeat { evidence.era.1 + 1 } else { 0 });
+        let had_books = self.has_one_book();
         self.rules = rules;
         // An upgrade brings no marks with it.
         self.marked_from = rules.has(Rule::CitedMarks).then_some(self.at.height);
         if self.has_one_book() {
             (self.keeping, self.unentered) = Default::default();
             self.fills.carry();
-            for id in self.orders.carry() {
+            for id in self.orders.carry(had_books) {
                 self.expect_again(id);
             }
         }

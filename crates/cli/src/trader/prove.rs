@@ -128,6 +128,9 @@ fn trades(genesis: &Genesis, names: &mut Names, finding: &Finding) -> Report {
         if let Some(time) = expiry(finding).and(trade.time) {
             report = report.with("dated", moment("dated", time));
         }
+        if let Some(Some(pick)) = finding.picks.get(&trade.id.fill) {
+            report = report.with("picked", event(pick, "picked").indented());
+        }
         if let Some(grant) = grants.get(n) {
             report = report.with("granted", event(grant, "granted").indented());
         }
@@ -149,7 +152,7 @@ fn on_tape(names: &mut Names, entry: &Dated<TapeEntry>) -> Option<Report> {
 fn verdict(finding: &Finding) -> &'static str {
     match (finding.question.kind, finding.holds) {
         (Kind::Limit, true) => "every fill kept to the signed limit",
-        (Kind::Limit, false) => "PROMISE BROKEN: a fill did not keep to the signed limit",
+        (Kind::Limit, false) => "PROMISE BROKEN: a fill did not keep to the signed limit or expiry",
         (Kind::Claims, true) => "every claim was served in its turn",
         (Kind::Claims, false) => "PROMISE BROKEN: a claim was served out of turn",
         (Kind::Cancel, true) => "every fill was granted before the cancel, and none after",
@@ -202,6 +205,7 @@ pub fn finding(genesis: &Genesis, finding: &Finding) -> Report {
     let report = report.with("end", event(&finding.end, end));
     let gaps = [
         (finding.may_lack_claims(), "any claims after the last one listed, none of which traded"),
+        (finding.lacks_a_pick(), "that a trade which is dated after the expiry was picked in time"),
         (finding.detail == Detail::PublicLimit, "the owner's signature, which would name it"),
     ];
     let gaps = gaps.into_iter().filter_map(|(applies, gap)| applies.then_some(gap)).collect();

@@ -139,6 +139,9 @@ impl Crossing {
             Message::Fill(id, _) | Message::Pair(id, _) | Message::Note(id, _) if is_open(id) => {
                 return Some(message);
             }
+            Message::Entries(_) | Message::Replies(_) => {
+                world.emit(Event::Passed { from, offers: message.passed_offers() })
+            }
             Message::FreshTop { height, .. } if height > QUESTIONS_FROM => {
                 self.awaited.entry(from).and_modify(|last| *last = height.max(*last));
                 self.advance_all(world);

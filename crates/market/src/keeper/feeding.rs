@@ -60,7 +60,15 @@ impl Exchange {
         let sender = self.cx.half(entry.market()).1;
         self.keeper.entered += 1;
         let ticket = Ticket { side: Side::Sell, number: self.keeper.entered };
-        self.keeper.with_turn(sender).push(Queued::Entry(ticket, entry));
+        let far_side = match &entry {
+            Entry::Sweep(it) if self.keeper.is_gathering && it.fill.home != sender => Some(it.side),
+            _ => None,
+        };
+        let (partner, queued) = (self.keeper.with_turn(sender), Queued::Entry(ticket, entry));
+        match far_side {
+            Some(side) => partner.push_ahead_of_ends(queued, side),
+            None => partner.push(queued),
+        }
         ticket.number
     }
 
@@ -147,7 +155,9 @@ impl Exchange {
     /// Runs the first in the queue whose turn it is, and says whether there was any.
     pub(super) fn run_next(&mut self) -> bool {
         let Some(&sender) = self.keeper.turns.front() else { return false };
+        let is_gathering = self.keeper.is_gathering;
         let market = match self.keeper.partner(sender).first() {
+            Some(next) if is_gathering && next.lets_end() => return false,
             Some(Queued::Entry(_, entry)) => Some(entry.market()),
             Some(Queued::Advance(market, _) | Queued::Tend(market)) => Some(*market),
             _ => None,

@@ -327,7 +327,10 @@ impl Exchange {
         let (book, settled) =
             (BookId { sender: with, market: picks.market }, settled_of(&picks, trades));
         if settled != picks.picks {
-            self.keeper.partner(with).questions.go_down(Reason::GroupUnreachable);
+            // A market that has just closed explains that, and its successor's book is true.
+            if self.cx.check_open(picks.market).is_ok() {
+                self.keeper.partner(with).questions.go_down(Reason::GroupUnreachable);
+            }
             self.note_failed_picks(with);
         }
         self.keeper.fills.ended.push_back(Ended { book, fill: Some(fill), picks, settled });

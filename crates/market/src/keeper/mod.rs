@@ -47,6 +47,9 @@ pub struct Keeper {
     /// Offers that the books have visited in this commit (B2).
     #[serde(skip)]
     work: usize,
+    /// While a commit's streams run, no end takes effect, since they may yet bring a sweep (D10).
+    #[serde(skip)]
+    pub is_gathering: bool,
 }
 
 /// A market, with its sender.

@@ -54,6 +54,14 @@ impl Queued {
     fn is_own_order(&self) -> bool {
         matches!(self, Queued::Entry(Ticket { side: Side::Sell, .. }, Entry::Place { .. }))
     }
+
+    /// Whether it lets an end take effect: it is the sender's end, or its answer to the keeper's fence.
+    pub fn lets_end(&self) -> bool {
+        match self {
+            Queued::Entry(ticket, entry) => ticket.side == Side::Buy && entry.is_end(),
+            other => matches!(other, Queued::Heard(_)),
+        }
+    }
 }
 
 impl Partner {
@@ -94,6 +102,15 @@ impl Partner {
     pub fn push(&mut self, queued: Queued) {
         self.own_orders += usize::from(queued.is_own_order());
         self.queue.push_back(queued);
+    }
+
+    /// Queues a sweep of a third home ahead of what lets an end take effect, since a member there may have
+    /// read it and then sent that end. It passes no entry of the group that pays for it, on `side`.
+    pub fn push_ahead_of_ends(&mut self, sweep: Queued, side: Side) {
+        let stays_ahead = |it: &Queued| matches!(it, Queued::Entry(ticket, _) if ticket.side == Side::Sell || side == Side::Buy);
+        let from = self.queue.iter().rposition(stays_ahead).map_or(0, |last| last + 1);
+        let first_end = self.queue.range(from..).position(Queued::lets_end);
+        self.queue.insert(first_end.map_or(self.queue.len(), |at| from + at), sweep);
     }
 
     pub fn pop(&mut self) -> Option<Queued> {

@@ -104,7 +104,14 @@ impl Exchange {
             Row::Listing(_) | Row::Motions(_) | Row::Proposed(_) => self.cx.import_listing(row)?,
             Row::LastFill(number) => engine.carry_last_fill(number),
             Row::Stream(ends) => engine.carry_stream(ends),
-            Row::Unacknowledged(to, message) => engine.carry_message(to, *message, self.cx.now),
+            Row::Unacknowledged(to, message) => {
+                self.trading.owed_ends.extend(message.passed_offers());
+                engine.carry_message(to, *message, self.cx.now)
+            }
+            Row::Passed(offer) => {
+                self.sweeps.passed.push(offer);
+                self.trading.owed_ends.push(offer)
+            }
             Row::Fill(fill) => engine.carry_fill(*fill),
             Row::Protocol(row) => engine.carry_row(*row)?,
             Row::Taker(row) => self.import_taker(*row)?,

@@ -219,6 +219,8 @@ pub enum Row {
     Heeded(Holder, Millis),
     /// The lots that others have taken of an order that has no answer yet (D9).
     Made(ActionId, Lots),
+    /// An offer that is to end, since a sweep of its owner's has passed it and settled (D8).
+    Passed(ActionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

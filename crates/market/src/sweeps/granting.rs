@@ -228,6 +228,7 @@ impl Exchange {
                 .for_each(|reserved| self.hold_reserved((fill, &open), reserved));
         }
         self.feeds.note_named(&self.cx, &open, &trades);
+        self.enter_attempt(fill, &open).passed.clone_from(&note.own_offers);
         self.send_sweep_note(fill, note, out);
         self.cx.grant(fill, trades, out);
     }

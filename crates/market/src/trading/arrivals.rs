@@ -161,6 +161,7 @@ impl Exchange {
                 Some(out.push(Record::Completed(completed)).into())
             }
         };
+        counted.into_iter().for_each(|lots| self.trading.edits.recount(&(&id).into(), lots));
         self.offers.update(slot, |offer| {
             offer.flags.answer();
             if completed.is_some() {

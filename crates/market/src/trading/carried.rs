@@ -1,4 +1,4 @@
-//! The fills that an upgrade has carried over (D25). In one from format 6, an order may have passed its
+//! The fills that an upgrade has carried over (D25). An order of format 6, or a sweep, may have passed its
 //! owner's offers. Those *give way*: they end if it settles, and its answer lists them (O6, O10).
 
 use crate::exchange::Exchange;
@@ -59,6 +59,23 @@ impl Exchange {
             }
             Event::Ended { fill, .. } => _ = self.trading.carried.remove(fill),
             _ => {}
+        }
+    }
+
+    /// Ends offers that an answer may list as ending, since their book is gone. Another group speaks only
+    /// of the markets that it shares.
+    pub(crate) fn end_passed(
+        &mut self,
+        from: Option<GroupId>,
+        offers: Vec<ActionId>,
+        out: &mut Output,
+    ) {
+        for slot in Vec::from_iter(offers.iter().filter_map(|own| self.offers.slot_of(own))) {
+            let offer = &self.offers[slot];
+            let is_shared = from.is_none_or(|from| self.cx.half(offer.market).1 == from);
+            if is_shared && !offer.flags.never_rests() {
+                self.end_offer(slot, CloseCause::SelfTrade, out);
+            }
         }
     }
 

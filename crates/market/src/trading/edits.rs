@@ -50,6 +50,8 @@ pub struct Refusal {
 pub struct Vacated {
     /// It counts only the orders before that one.
     pub old: Replaced,
+    /// What those have traded, which is less than that count if their picks have come back.
+    pub earlier: Lots,
     pub bond: Atoms,
     /// Its lots that no fill held here. The book may have picked them all the same, for a fill that has failed.
     pub free: Lots,
@@ -127,6 +129,14 @@ impl Edits {
 
     pub fn vacate(&mut self, id: &Key, vacated: Vacated) {
         self.waiting.get_mut(id).into_iter().for_each(|edit| edit.vacated = Some(vacated));
+    }
+
+    /// Tells the replacements of `old` what the orders before that one have turned out to trade.
+    pub fn recount(&mut self, old: &Key, earlier: Lots) {
+        for id in self.by_old.get(old).into_iter().flatten() {
+            let vacated = self.waiting.get_mut(id).and_then(|edit| edit.vacated.as_mut());
+            vacated.into_iter().for_each(|vacated| vacated.earlier = earlier);
+        }
     }
 
     /// Promises a replacement the escrow that its old order has just given back.

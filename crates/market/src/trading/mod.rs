@@ -35,7 +35,7 @@ use counting::Heirs;
 use early::Early;
 use edits::Edits;
 use errands::Errands;
-use harbourline_types::FillId;
+use harbourline_types::{ActionId, FillId};
 use holds::Holds;
 use races::Races;
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,8 @@ use std::collections::BTreeMap;
 pub struct Trading {
     pub arrivals: Arrivals,
     pub carried: BTreeMap<FillId, Carried>,
+    /// The offers that are to end in the first commit after an upgrade, since their owners have passed them.
+    pub owed_ends: Vec<ActionId>,
     pub early: Early,
     pub edits: Edits,
     pub errands: Errands,

@@ -33,20 +33,20 @@ impl Exchange {
         let keeps_bond = reserved > 0 || self.awaits_count(slot);
         let freed = self.escrow_above_reserved(slot) + if keeps_bond { 0 } else { bond };
         let free = offer.unreserved();
-        self.trading.edits.vacate(&id, Vacated { old, bond, free });
+        self.trading.edits.vacate(&id, Vacated { old, earlier: counted, bond, free });
         self.close_order(slot, CloseCause::Replaced, out);
         self.trading.edits.pass_on(&id, freed);
     }
 
     /// What the old order has traded, if it has ended for this edit. `row` is that order's, if it has just gone.
     fn replaced_by(&self, edit: &Edit, row: Option<&Offer>) -> Option<Replaced> {
-        let old = edit.vacated?.old;
+        let Vacated { old, earlier, .. } = edit.vacated?;
         if let Some(row) = row.or(self.offers.find(&edit.old).map(|slot| &self.offers[slot])) {
             return Some(self.count_of(row, edit.counts_picks));
         }
         let ended = self.actions.recall(self.cx.now, &edit.old);
         let filled = ended.map_or(old.filled + old.reserved, |ended| ended.filled);
-        let counted = if edit.counts_picks { old.counted + filled } else { 0 };
+        let counted = if edit.counts_picks { earlier + filled } else { 0 };
         Some(Replaced { filled, reserved: 0, counted, ..old })
     }
 

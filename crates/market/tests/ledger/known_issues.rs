@@ -122,58 +122,6 @@ fn known_issue_an_order_that_trades_in_a_cut_leaves_the_own_offer_that_it_passed
     assert!(!stays(8), "its owner's offer stays");
 }
 
-/// The ways in which an ask trades at a date that the bid's group sets.
-#[derive(Clone, Copy)]
-enum Meeting {
-    BidWithoutClaim,
-    AskTakes,
-    BidsClockIsAhead,
-}
-
-/// Whether the trade of an ask that has `life` to live is dated before its expiry.
-fn is_dated_in_time(meeting: Meeting, life: Millis) -> bool {
-    let mut s = Script::new(2, 3);
-    match meeting {
-        Meeting::BidWithoutClaim => {}
-        Meeting::AskTakes => _ = s.rest(OTHER, buy(100, 1)),
-        Meeting::BidsClockIsAhead => s.groups[QUOTE.index()].ahead = 1_000,
-    }
-    let expiry = s.now + life;
-    s.order(OWNER, Order { expires_at: Some(expiry), ..Order::new(sell(100, 1), Gtc) });
-    match meeting {
-        Meeting::BidWithoutClaim => _ = s.place(OTHER, buy(100, 1), Gtc),
-        Meeting::AskTakes => {}
-        Meeting::BidsClockIsAhead => _ = ioc(&mut s, OTHER, buy(100, 1)),
-    }
-    s.run_for(100);
-    s.finish();
-    s.settled(BASE)[0].time.expect("it is dated") < expiry
-}
-
-#[test]
-#[should_panic(expected = "the ask's trade is dated after its expiry")]
-fn known_issue_a_bid_with_no_claim_dates_an_asks_trade_after_its_expiry() {
-    let in_time = |life| is_dated_in_time(Meeting::BidWithoutClaim, life);
-    assert!(in_time(100));
-    assert!(in_time(12), "the ask's trade is dated after its expiry");
-}
-
-#[test]
-#[should_panic(expected = "the ask's trade is dated after its expiry")]
-fn known_issue_an_ask_that_takes_in_its_last_moments_is_dated_after_its_expiry() {
-    let in_time = |life| is_dated_in_time(Meeting::AskTakes, life);
-    assert!(in_time(100));
-    assert!(in_time(7), "the ask's trade is dated after its expiry");
-}
-
-#[test]
-#[should_panic(expected = "the ask's trade is dated after its expiry")]
-fn known_issue_a_senders_fast_clock_dates_an_asks_trade_after_its_expiry() {
-    let in_time = |life| is_dated_in_time(Meeting::BidsClockIsAhead, life);
-    assert!(in_time(2_000));
-    assert!(in_time(500), "the ask's trade is dated after its expiry");
-}
-
 #[test]
 #[should_panic(expected = "the ask outlived its owner's take")]
 fn known_issue_an_ask_that_its_owners_take_has_passed_comes_back_in_a_cut() {

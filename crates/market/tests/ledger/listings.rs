@@ -410,3 +410,24 @@ fn groups_agree_and_all_escrow_comes_back_whatever_is_decided_amid_trades_and_cu
         assert!((0..4).all(|trader| s.genesis.groups().all(|group| s.holds(trader, group).1 == 0)));
     });
 }
+
+#[test]
+fn the_last_fill_of_a_market_does_not_put_its_successor_down() {
+    let (mut s, next) = (Script::new(2, 2), listed(BASE, 500, 0));
+    s.rest(0, buy(100, 1));
+    s.run_for(40);
+    s.decide(&[QUOTE], next, Open);
+    for seat in 0..3 {
+        s.put(s.motion(BASE, seat, &Measure::Market(next, Open)), seat);
+    }
+    let last = s.place(1, sell(100, 1), Ioc);
+    let sales = [(); 9].map(|()| {
+        s.run_for(3);
+        s.place(1, within(next, sell(100, 1)), Ioc)
+    });
+    assert_eq!(s.outcome(last), Err(Reason::MarketDelisted));
+    let outcomes = sales.map(|sale| s.outcome(sale));
+    let is_true = |it: &Result<_, _>| matches!(it, Ok(0) | Err(Reason::UnknownMarket));
+    assert!(outcomes.iter().all(is_true) && outcomes[8] == Ok(0), "{outcomes:?}");
+    s.finish();
+}

@@ -30,6 +30,8 @@ enum Reach {
     Sites,
     /// The same, in a market with a fence in place of a delay.
     Fenced,
+    /// Such a market in one room, where a hop leaves the least to spare.
+    FencedRoom,
 }
 
 /// What each seed tries.
@@ -47,7 +49,7 @@ enum Row {
     DeadHeat(u8, u8),
 }
 
-const ROWS: [Row; 64] = {
+const ROWS: [Row; 68] = {
     use {Lie::*, Place::*, Reach::*, Row::*, Scene::*};
     [
         Honest,
@@ -111,6 +113,10 @@ const ROWS: [Row; 64] = {
         Trick(TipOff, OwnOffers, Fenced),
         Trick(TipOff, Replacement, Fenced),
         Trick(Jump, Replacement, Fenced),
+        Trick(TipOff, FarSweep, FencedRoom),
+        Trick(TipOffSwitching, FarSweep, FencedRoom),
+        Trick(TipOffReplacing, FarSweep, FencedRoom),
+        Trick(TipOffSelfTrading, FarSweep, FencedRoom),
         DeadHeat(0, 1),
         DeadHeat(0, 2),
         DeadHeat(1, 2),
@@ -154,6 +160,9 @@ impl fmt::Display for Row {
             Row::Trick(lie, scene, Reach::Room) => format!("{lie:?}, {scene:?}"),
             Row::Trick(lie, scene, Reach::Sites) => format!("{lie:?}, {scene:?}, between sites"),
             Row::Trick(lie, scene, Reach::Fenced) => format!("{lie:?}, {scene:?}, fenced"),
+            Row::Trick(lie, scene, Reach::FencedRoom) => {
+                format!("{lie:?}, {scene:?}, fenced, one room")
+            }
             Row::DeadHeat(one, other) => format!("Seat {one} in a dead heat with seat {other}"),
         })
     }
@@ -213,18 +222,5 @@ mod tests {
     fn a_liar_whose_own_orders_run_does_not_get_ahead_of_a_seal() {
         let row = Row::Liar(Lie::Jump, Place::OnRoute);
         assert!(row.allows(Races::draw(0, row).run(false).unwrap()));
-    }
-
-    /// Only a market's delay for cancels stops this liar, so [`ROWS`] has it only with one.
-    #[test]
-    #[should_panic(expected = "the liar wins")]
-    fn known_issue_with_no_delay_a_member_cannot_cancel_on_seeing_an_order_open() {
-        let row = Row::Trick(Lie::TipOff, Scene::FarSweep, Reach::Room);
-        for seed in 0..400 {
-            let mut races = Races::draw(seed, row);
-            races.plan.delay_cancels(0);
-            let score = races.run(false).unwrap();
-            assert!(row.allows(score), "the liar wins in seed {seed}: {score:?}");
-        }
     }
 }

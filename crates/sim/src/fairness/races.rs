@@ -105,7 +105,7 @@ impl Races {
             races.plan.delay_cancels(match reach {
                 Reach::Room => 50,
                 Reach::Sites => 50 + 4 * 80,
-                Reach::Fenced => harbourline_types::FENCED,
+                Reach::Fenced | Reach::FencedRoom => harbourline_types::FENCED,
             });
             return races;
         }

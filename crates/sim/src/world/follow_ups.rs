@@ -8,6 +8,7 @@ use harbourline_types::{
     fixture::trader_key, participants,
 };
 use rand::Rng as _;
+use std::collections::HashSet;
 
 /// A key that no account has granted.
 const STRANGER: u64 = 999;
@@ -19,6 +20,8 @@ pub struct FollowUps {
     pub pried: Vec<(usize, Ticket)>,
     /// Transfers of just what a certificate gave their owner, each with the groups of the fill.
     pub spends: Vec<(ActionId, Vec<GroupId>)>,
+    /// The trades whose proceeds those are. An order that is sent again gives its certificate again.
+    spent: HashSet<(FillId, Trade)>,
 }
 
 /// A read of something that `fill` changes in `group`, made after its certificate.
@@ -40,7 +43,7 @@ impl World<'_> {
             let trade = terms.trades[self.rng.random_range(0..terms.trades.len())];
             self.read_after(client, terms, &trade);
             if trade.claimant.owner == trader_key(SPENDER).public() {
-                self.spend_proceeds(client, &terms.trades);
+                self.spend_proceeds(client, terms);
             }
         }
     }
@@ -97,11 +100,15 @@ impl World<'_> {
         Some(ticket)
     }
 
-    fn spend_proceeds(&mut self, client: usize, trades: &[Trade]) {
+    fn spend_proceeds(&mut self, client: usize, Terms { fill, trades, .. }: &Terms) {
         let market = self.plan.network.genesis.pair(trades[0].market);
         let gets = trades[0].side.opposite();
         let own = trades.iter().filter(|it| it.claimant.owner == trader_key(SPENDER).public());
-        let amount = own.filter_map(|it| market.cost(gets, it.price, it.lots)).sum();
+        let new = own.filter(|it| self.follow_ups.spent.insert((*fill, **it)));
+        let amount = new.filter_map(|it| market.cost(gets, it.price, it.lots)).sum();
+        if amount == 0 {
+            return;
+        }
         let action = Action::Transfer { to: trader_key(1).public(), amount };
         let act = Act::new(self.plan, self.now, (SPENDER, None), action, market.paying_group(gets));
         let (groups, number) = (self.groups_of(trades), self.fresh());

@@ -1,5 +1,6 @@
 //! An order's life, from the records of its own group, with none of its fills or claims left out.
 
+use super::Picks;
 use super::ProofError::{self, Incomplete};
 use crate::{Evidence, OwnTrade, Signed, Told};
 use harbourline_types::{
@@ -141,13 +142,17 @@ impl<'a> Life<'a> {
             .ok_or(Incomplete("the signed request"))
     }
 
-    /// The results of claims on it, from the first on and with no gap (C1).
-    pub fn claims(&self) -> Result<Vec<Dated<&'a Claimed>>, ProofError> {
+    fn listed_claims(&self) -> Vec<Dated<&'a Claimed>> {
         let claims = self.records.iter().filter_map(|record| match record.value {
             Record::Claimed(claimed) if claimed.offer == self.order => Some(record.with(claimed)),
             _ => None,
         });
-        let (claims, mut last) = (claims.collect::<Vec<_>>(), None);
+        claims.collect()
+    }
+
+    /// The results of claims on it, from the first on and with no gap (C1).
+    pub fn claims(&self) -> Result<Vec<Dated<&'a Claimed>>, ProofError> {
+        let (claims, mut last) = (self.listed_claims(), None);
         let is_chain = claims.iter().all(|claim| last.replace(claim.at) == claim.value.previous);
         let is_current = !matches!(&self.end.value, End::Open(open) if open.last_claim != last);
         (is_chain && is_current).then_some(claims).ok_or(Incomplete("a claim"))
@@ -189,8 +194,8 @@ impl<'a> Life<'a> {
             && opened.is_some_and(|opened| opened < grant.time)
     }
 
-    /// Where each trade's size was set aside for its fill: by a claim on this order, or by its own.
-    pub fn grants(&self, claims: &[Dated<&Claimed>]) -> Result<Vec<Dated<()>>, ProofError> {
+    /// Where size was set aside for each fill: by one of `claims` on this order, or by its own.
+    fn set_aside(&self, claims: &[Dated<&Claimed>]) -> BTreeMap<FillId, Dated<()>> {
         let opens = self
             .records
             .iter()
@@ -200,7 +205,25 @@ impl<'a> Life<'a> {
         };
         let grants = claims.iter().filter(is_grant).map(|claim| (claim.value.fill, claim.with(())));
         // A message may be said again, so the earliest counts.
-        let by_fill: BTreeMap<_, _> = opens.chain(grants).rev().collect();
+        opens.chain(grants).rev().collect()
+    }
+
+    /// The same for the fills that are dated at `time` or later. A trade's date may be by the other
+    /// group's clock, a hop after its pick (F2).
+    pub fn picks_of_trades_from(&self, time: Millis) -> Picks {
+        let by_fill = self.set_aside(&self.listed_claims());
+        let late = self.trades.iter().filter(|trade| trade.value.time >= Some(time));
+        let pick = |trade: &Dated<OwnTrade>| {
+            let is_first =
+                |pick: &Dated<()>| pick.time < time || !self.is_said_again(pick, trade.at);
+            (trade.value.id.fill, by_fill.get(&trade.value.id.fill).copied().filter(is_first))
+        };
+        late.map(pick).collect()
+    }
+
+    /// The same for each trade.
+    pub fn grants(&self, claims: &[Dated<&Claimed>]) -> Result<Vec<Dated<()>>, ProofError> {
+        let by_fill = self.set_aside(claims);
         // The record of its own claim is not public.
         let claimed = self.tape.iter().filter_map(|it| it.value.trade).filter(|it| !it.is_claimant);
         let fills = self.trades.iter().map(|trade| trade.value.id.fill);

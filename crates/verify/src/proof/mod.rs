@@ -12,11 +12,12 @@ pub use life::{Dated, End};
 use crate::saved::{SavedError, evidence, to_text};
 use crate::{Evidence, Form, OwnTrade, Signed, request_in};
 use harbourline_types::{
-    Account, ActionId, CloseCause, Fate, FillId, Genesis, Limit, NetworkId, Record, RecordRef,
-    TapeEntry, Verifier,
+    Account, Action, ActionId, CloseCause, Fate, FillId, Genesis, Limit, Millis, NetworkId, Record,
+    RecordRef, TapeEntry, TimeInForce, Verifier,
 };
 use life::{Life, Records, opened_for, records_of};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// What a proof is of.
@@ -82,6 +83,9 @@ pub struct Finding {
     pub tape: Vec<Dated<TapeEntry>>,
     pub end: Dated<End>,
     pub detail: Detail,
+    /// In a proof of a limit, the fills that are dated at or after the signed expiry. Each has the record
+    /// by which the order's own group set its lots aside, unless that is left out (D14).
+    pub picks: Picks,
     /// Whether the group kept the promise in question.
     pub holds: bool,
     /// Whether it rests on the claimant's own records. They name its account, and those of its
@@ -92,6 +96,9 @@ pub struct Finding {
     /// Whether the order's end says how many claims it had.
     is_counted: bool,
 }
+
+/// See [`Finding::picks`].
+pub type Picks = BTreeMap<FillId, Option<Dated<()>>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Detail {
@@ -146,6 +153,11 @@ impl Finding {
             && !self.is_counted
     }
 
+    /// Whether a trade is dated after the order's expiry, and nothing shows when it was picked.
+    pub fn lacks_a_pick(&self) -> bool {
+        self.picks.values().any(Option::is_none)
+    }
+
     fn from_tape(
         question: Question,
         evidence: &Evidence,
@@ -169,6 +181,10 @@ impl Finding {
             Kind::Claims => claims::of(&life, (question, of_claimant), &mut places)?,
             Kind::Cancel => cancel(&life, question.order, &mut places)?,
         };
+        let expiry = if let Detail::Limit(signed) = &detail { expiry_of(signed) } else { None };
+        let picks = expiry.map(|expiry| life.picks_of_trades_from(expiry)).unwrap_or_default();
+        places.extend(picks.values().flatten().map(|pick| pick.at));
+        let holds = holds && picks.values().flatten().all(|pick| Some(pick.time) < expiry);
         let is_opening = |it: &Dated<&Record>| {
             question.claimant.is_some_and(|claimant| opened_for(it.value, claimant).is_some())
         };
@@ -186,6 +202,7 @@ impl Finding {
             tape,
             end,
             detail,
+            picks,
             holds,
             names_claimant,
             in_doubt,
@@ -222,6 +239,12 @@ fn limit(life: &mut Life, places: &mut Vec<RecordRef>) -> Verdict {
         })
     });
     Ok((Detail::Limit(signed.into()), kept))
+}
+
+/// An order that never rests has no use for its expiry once it has been admitted.
+fn expiry_of(signed: &Signed) -> Option<Millis> {
+    let Action::Place(order) = &signed.action else { return None };
+    order.expires_at.filter(|_| matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly))
 }
 
 fn cancel(life: &Life, order: ActionId, places: &mut Vec<RecordRef>) -> Verdict {

@@ -73,6 +73,38 @@ fn a_proof_cannot_leave_out_a_claim_that_traded_nothing() {
     }
 }
 
+/// The book records no claim on an offer that has no lots left, as format 6 did. So this one is forged.
+#[test]
+fn a_proof_cannot_leave_out_a_claim_that_was_refused_after_the_trade_that_filled_its_offer() {
+    let (order, history) = claimed_in_vain(1);
+    let question = Question { kind: Kind::Claims, order, claimant: None };
+    let all = history.iter().flat_map(Extract::decoded);
+    let mut records = Vec::from_iter(all.filter(|(at, _)| at.group == order.group));
+    let claims = records.iter().filter_map(|(at, record)| match record {
+        Record::Claimed(claim) if claim.offer == order => Some((*at, claim.clone())),
+        _ => None,
+    });
+    let (last, claim) = claims.max_by_key(|(at, _)| *at).unwrap();
+    for (_, record) in &mut records {
+        if let Record::Tape(tape) = record {
+            tape.iter_mut().for_each(|entry| entry.claims = entry.claims.map(|count| count + 1));
+        }
+    }
+    let (fill, result) =
+        (FillId { sequence: 900, ..claim.fill }, ClaimResult::Refused(Reason::OfferGone));
+    let late = Claimed { place: claim.place + 1, previous: Some(last), fill, result, ..claim };
+    records.push((RecordRef { index: 500, ..last }, Record::Claimed(late)));
+    let signed = Vec::from_iter(records.into_iter().map(|(at, record)| CORPUS.said(at, record)));
+    let [whole, short] = [0, 1].map(|less| evidence(&signed[..signed.len() - less]));
+    for (evidence, expected) in [(whole, Ok(true)), (short, Err(ProofError::Incomplete("a claim")))]
+    {
+        let own = Finding::of(&CORPUS.genesis, question, &evidence);
+        for found in [own, Finding::public(question, &evidence)] {
+            assert_eq!(found.map(|found| found.0.holds), expected);
+        }
+    }
+}
+
 #[test]
 fn a_trade_has_one_time_for_both_parties() {
     let (answer, history) = (&CORPUS.case("ioc").answer, evidence(&CORPUS.history));

@@ -2,7 +2,7 @@
 
 use crate::script::*;
 use harbourline_types::*;
-use harbourline_verify::proof::{Finding, Kind, Question};
+use harbourline_verify::proof::{Finding, Kind, Question, SavedProof};
 use harbourline_verify::{Answer, Evidence, Proven, Signed};
 
 pub struct Client<'a> {
@@ -30,6 +30,14 @@ impl Client<'_> {
         let mut admitted = records.iter().flat_map(|(_, record)| Signed::all_in(record));
         let signed = admitted.find(|signed| signed.id == id);
         Answer::assemble(&self.s.genesis, (id, signed), *at, self.evidence.clone()).unwrap()
+    }
+
+    /// What a stranger reads in the owner's saved proof, once that has only the records that `keep` picks.
+    pub fn saved(&self, question: Question, keep: impl Fn(RecordRef) -> bool) -> Finding {
+        let genesis = &self.s.genesis;
+        let (finding, mut places) = Finding::of(genesis, question, &self.evidence).unwrap();
+        places.retain(|at| keep(*at));
+        SavedProof::keeping(genesis, (finding, places), &self.evidence).verify(genesis).unwrap()
     }
 
     /// The proof that the order's owner gets, and the one that anyone does.

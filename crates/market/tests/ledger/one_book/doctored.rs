@@ -12,7 +12,7 @@ fn script(delay: Millis) -> Script {
 }
 
 /// `edit` gets each record with its commit's time.
-fn sign_anew(s: &mut Script, group: GroupId, mut edit: impl FnMut(&mut Millis, &mut Record)) {
+pub fn sign_anew(s: &mut Script, group: GroupId, mut edit: impl FnMut(&mut Millis, &mut Record)) {
     let (genesis, mut previous, mut last) = (s.genesis.clone(), Digest::ZERO, 0);
     for commit in &mut s.groups[group.index()].history {
         let mut records = Vec::from_iter(commit.clone().into_whole().decoded().map(|it| it.1));
@@ -406,19 +406,23 @@ fn an_offer_is_picked_after_its_expiry() {
 /// The sender refuses a fill that is dated too far ahead (F2), and then says that the bid was gone.
 #[test]
 fn a_sender_keeps_an_open_bid_from_its_pick() {
-    let (mut s, ahead) = (script(FENCED), 700_000);
-    s.groups[BASE.index()].ahead = ahead;
-    s.rest(0, buy(100, 1));
-    let request = s.request(1, BASE, vec![Action::Place(Order::new(sell(100, 1), Ioc))]);
-    let taker = s.submit(1, &Request { admit_by: request.admit_by + ahead, ..request });
-    s.finish();
-    assert_eq!(s.outcome(taker), Err(Reason::GroupUnreachable));
-    edit_messages(&mut s, QUOTE, |message| {
-        if let Message::Fill(_, Step::Refused(reason)) = message {
-            *reason = Reason::NotEnoughOffered;
-        }
-    });
-    assert_found(s.audit(), "is open, but kept from");
+    for is_reduced in [false, true] {
+        let (mut s, ahead) = (script(FENCED), 700_000);
+        s.groups[BASE.index()].ahead = ahead;
+        let order = s.rest(0, buy(100, 2));
+        is_reduced.then(|| s.act(0, QUOTE, Action::Reduce { order, market: MarketId(0), lots: 1 }));
+        s.run_for(40);
+        let request = s.request(1, BASE, vec![Action::Place(Order::new(sell(100, 1), Ioc))]);
+        let taker = s.submit(1, &Request { admit_by: request.admit_by + ahead, ..request });
+        s.finish();
+        assert_eq!(s.outcome(taker), Err(Reason::GroupUnreachable));
+        edit_messages(&mut s, QUOTE, |message| {
+            if let Message::Fill(_, Step::Refused(reason)) = message {
+                *reason = Reason::NotEnoughOffered;
+            }
+        });
+        assert_found(s.audit(), "is open, but kept from");
+    }
 }
 
 #[test]
@@ -435,4 +439,20 @@ fn a_stop_is_kept_from_its_book() {
         }
     });
     assert_found(s.audit(), "its owner's stop is not entered");
+}
+
+#[test]
+fn an_upgrade_ends_an_offer_that_no_order_has_passed() {
+    use harbourline_market::rows::Row;
+    for limit in [sell(100, 1), buy(100, 1)] {
+        let mut s = script(FENCED);
+        let offer = s.rest(0, limit);
+        s.run_for(40);
+        crate::upgrades::upgrade_all(&mut s);
+        s.groups[offer.group.index()]
+            .import(|row| if row == Row::LastFill(0) { Row::Passed(offer) } else { row });
+        s.rest(1, limit);
+        s.run_for(3_000);
+        assert_found(s.audit(), "no order has passed it");
+    }
 }

@@ -1,8 +1,11 @@
 //! D14: the earlier clock ends an offer, and a pick from before that stands.
 
+use super::client::Client;
+use super::doctored::sign_anew;
 use crate::one_book::script;
 use crate::script::*;
 use harbourline_types::*;
+use harbourline_verify::proof::{Finding, Kind, Question};
 
 fn expiring(s: &mut Script, limit: Limit, expiry: Millis) -> ActionId {
     s.order(0, Order { expires_at: Some(expiry), ..Order::new(limit, Gtc) })
@@ -75,5 +78,59 @@ fn a_cancel_and_an_expiry_that_cross_close_an_offer_once() {
         let cause = if is_cancelled { CloseCause::Cancel(cancel) } else { CloseCause::Expired };
         assert_eq!((s.closed(offer), s.holds(0, offer.group)), (Some((cause, 0, 1)), (0, 0)));
         s.finish();
+    }
+}
+
+/// An ask with its expiry, after each way in which the bid's group or its clock dates a trade past that.
+fn late_asks() -> [(Script, ActionId, Millis); 4] {
+    let meet = |life, before: fn(&mut Script), after: fn(&mut Script)| {
+        let mut s = Script::new(2, 3);
+        before(&mut s);
+        let expiry = s.now + life;
+        let ask = expiring(&mut s, sell(100, 1), expiry);
+        after(&mut s);
+        s.run_for(100);
+        s.finish();
+        assert!(s.settled(BASE)[0].time >= Some(expiry), "the trade is dated in time");
+        (s, ask, expiry)
+    };
+    let run_ahead = |s: &mut Script| s.groups[QUOTE.index()].ahead = 1_000;
+    [
+        meet(12, |_| (), |s| _ = s.place(2, buy(100, 1), Gtc)),
+        meet(7, |s| _ = s.rest(2, buy(100, 1)), |_| ()),
+        meet(500, run_ahead, |s| _ = s.place(2, buy(100, 1), Ioc)),
+        meet(500, run_ahead, |s| _ = s.sweep(2, &[(buy(100, 1), &[])])),
+    ]
+}
+
+/// What the owner's proof of its limit says, if it has only the records that `keep` picks.
+fn prove(s: &Script, order: ActionId, keep: impl Fn(RecordRef) -> bool) -> Finding {
+    Client::of(s).saved(Question { kind: Kind::Limit, order, claimant: None }, keep)
+}
+
+#[test]
+fn a_proof_shows_that_an_ask_was_picked_before_its_expiry() {
+    for (s, ask, expiry) in late_asks() {
+        let found = prove(&s, ask, |_| true);
+        let picks = Vec::from_iter(found.picks.values().flatten());
+        assert!(found.holds && matches!(picks[..], [pick] if pick.time < expiry), "{found:?}");
+        let short = prove(&s, ask, |at| at != picks[0].at);
+        assert!(short.lacks_a_pick() && !found.lacks_a_pick());
+    }
+}
+
+#[test]
+fn a_proof_shows_a_broken_promise_if_an_ask_was_picked_at_its_expiry() {
+    for (mut s, ask, expiry) in late_asks() {
+        sign_anew(&mut s, BASE, |time, record| {
+            let is_open = matches!(record.step(), Some((_, Step::Open(_))));
+            if is_open || matches!(record, Record::Claimed(_)) {
+                *time = expiry.max(*time);
+            }
+            if let Record::Filled(filled) = record {
+                filled.held_ms = 0;
+            }
+        });
+        assert!(!prove(&s, ask, |_| true).holds);
     }
 }

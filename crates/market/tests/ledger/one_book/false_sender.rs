@@ -329,6 +329,22 @@ fn no_entries_or_grants_take_an_ask_outside_its_terms_or_keep_it_locked() {
 }
 
 #[test]
+fn a_claim_that_is_smaller_than_its_order_does_not_fail_the_keepers_audit() {
+    let mut liar = Liar::new();
+    liar.s.rest(0, sell(100, 5));
+    let order = bid(1, buy(100, 5), Ioc);
+    let (claimant, limit, escrowed_at) = (order.party, buy(100, 2), liar.s.now);
+    let leg = Leg { claimant, limit, offers: Vec::new(), escrowed_at, post_only: false };
+    let (fill, open) =
+        (FillId { home: QUOTE, sequence: 1 }, Open::new(FillKind::Partial, vec![leg]));
+    liar.say(Message::Fill(fill, Step::Open(open.into())));
+    liar.enter(vec![Entry::Place { order, claim: Some(1) }], None);
+    assert!(liar.hear().contains(&Message::Fill(fill, Step::Refused(Reason::Malformed))));
+    let scope = harbourline_audit::Scope { distrusted: vec![QUOTE], live: true };
+    assert_eq!(liar.s.audit_within(&scope).verdict(), "ok");
+}
+
+#[test]
 #[should_panic(expected = "its owner signed nothing")]
 fn known_issue_it_can_end_an_ask_by_a_bid_in_its_owners_name() {
     let mut liar = Liar::new();

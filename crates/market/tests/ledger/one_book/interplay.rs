@@ -144,6 +144,33 @@ fn an_edit_in_a_cut_counts_no_picks_of_a_fill_that_then_aborts() {
     assert_eq!(s.trades, 0);
 }
 
+/// The book sizes the first edit by picks whose fill then aborts. The sender ends the second alone.
+#[test]
+fn nor_does_the_next_edit_of_that_chain() {
+    for pause in [9, 1_000, 1_900] {
+        let mut s = script(5, 3);
+        s.conditions.repeats = 0.0;
+        let old = s.rest(0, buy(100, 6));
+        s.run_for(40);
+        s.place(1, sell(100, 2), Ioc);
+        let first = s.order(0, edit(old, buy(100, 6)));
+        s.run_for(7);
+        s.deaf.insert(BASE);
+        s.run_for(pause);
+        let second = s.order(0, edit(first, buy(100, 6)));
+        s.run_for(8_000);
+        s.deaf.clear();
+        let counts = s.records(QUOTE).filter_map(|record| match record {
+            Record::Effects(it) if it.id == second => Some(it.replaced?.counted),
+            _ => None,
+        });
+        assert_eq!(counts.sum::<Lots>(), 0, "after {pause} ms");
+        assert!(matches!(s.answer(second), Record::Completed(_)));
+        s.finish();
+        assert_eq!(s.trades, 0);
+    }
+}
+
 #[test]
 fn an_ask_that_comes_during_a_cut_takes_an_earlier_post_only_bid() {
     let mut s = script(5, 3);
@@ -250,17 +277,4 @@ fn and_a_cross_with_a_plain_bid_and_then_one_from_an_earlier_cut() {
     s.run_for(6_000);
     s.finish();
     assert_eq!(s.trades, 2);
-}
-
-#[test]
-#[should_panic(expected = "it is dated after its ask's expiry")]
-fn known_issue_a_bid_with_no_claim_dates_its_trade_when_its_sender_grants_that() {
-    let mut s = script(2, 3);
-    let expires_at = Some(s.now + 53);
-    s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Gtc) });
-    s.run_for(40);
-    let soon = Some(s.now + 500);
-    s.order(1, Order { expires_at: soon, ..Order::new(buy(100, 1), Gtc) });
-    s.finish();
-    assert!(s.settled(BASE)[0].time < expires_at, "it is dated after its ask's expiry");
 }

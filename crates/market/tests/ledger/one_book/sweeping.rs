@@ -326,3 +326,44 @@ fn a_sweep_fills_though_a_group_that_pays_is_minutes_ahead_of_its_home() {
         assert_eq!(s.outcome(sweep), outcome);
     }
 }
+
+/// What a sweep of a third home gets of an offer that is cancelled as it is sent. Its Open is the last input of
+/// the keeper's commit that comes `late` ms after the one which lets the cancel take effect.
+fn race_a_cancel(offer: Limit, late: Millis) -> Result<Lots, Reason> {
+    let (mut s, home) =
+        (Script::on(with_delay((3, 3), FENCED), crate::harness::Conditions::CALM, 1), GroupId(2));
+    let market = s.genesis.find_market("A1/A2").unwrap().0;
+    s.rest(2, Limit { market, ..sell(100, 1) });
+    let id = s.rest(0, offer);
+    s.run_for(100);
+    s.apart.insert((BASE, home));
+    let taker = Limit { side: offer.side.opposite(), ..offer };
+    let sweep = s.sweep(1, &[(Limit { market, ..buy(100, 1) }, &[]), (taker, &[])]);
+    s.cancel(0, id);
+    s.run_for(if offer.side == Side::Buy { 5 } else { 10 } + late);
+    let is_open = |record: &Record| {
+        matches!(record, Record::Sent(it) if it.to == BASE)
+            && matches!(record.step(), Some((_, Step::Open(_))))
+    };
+    let group = &s.groups[home.index()];
+    let (at, _) = group.records.iter().find(|(_, record)| is_open(record)).unwrap();
+    let commit = CertifiedCommit::from(group.history[at.height as usize - 1].clone());
+    let open = commit.extract(&[at.index]);
+    s.send(BASE, Input::Stream(open));
+    s.apart.clear();
+    let outcome = s.outcome(sweep);
+    s.finish();
+    outcome
+}
+
+#[test]
+fn no_end_passes_a_third_homes_sweep_that_reaches_the_keeper_in_the_same_commit() {
+    assert_eq!([buy(100, 1), sell(100, 1)].map(|offer| race_a_cancel(offer, 0)), [Ok(2); 2]);
+}
+
+#[test]
+#[should_panic(expected = "the cancel has passed it")]
+fn known_issue_with_no_delay_an_end_passes_a_third_homes_sweep_that_comes_a_commit_later() {
+    let outcomes = [buy(100, 1), sell(100, 1)].map(|offer| race_a_cancel(offer, 1));
+    assert!(outcomes.contains(&Ok(2)), "the cancel has passed it");
+}

@@ -207,16 +207,16 @@ impl Judge<'_> {
         Some(())
     }
 
-    /// Only lots that were held can leave a cross. The newer offer then takes (D16).
+    /// Only lots that were held can leave a cross. The earliest offer that crosses an earlier one then takes
+    /// the best of those (D16).
     fn uncross(&self, mut state: Instant) -> Option<Instant> {
         loop {
-            let is_crossing =
-                |offer: &usize| state.free(*offer) > 0 && !state.each[*offer].is_displaced;
-            let offers = state.book.iter().copied().filter(is_crossing);
-            let bests = offers.filter_map(|offer| self.offers_for(&state, offer).first().copied());
-            let mut pair = Vec::from_iter(BTreeSet::from_iter(bests));
-            pair.sort_by_key(|offer| state.book.iter().position(|other| other == offer));
-            let [older, newer] = pair[..] else { return Some(state) };
+            let cross = state.book.iter().enumerate().find_map(|(turn, &newer)| {
+                let is_open = state.free(newer) > 0 && !state.each[newer].is_displaced;
+                let mut offers = is_open.then(|| self.offers_for(&state, newer))?.into_iter();
+                Some((newer, offers.find(|older| state.book[..turn].contains(older))?))
+            });
+            let Some((newer, older)) = cross else { return Some(state) };
             if self.order(newer).tif == PostOnly {
                 state.each[newer].left = 0;
             } else {

@@ -106,9 +106,12 @@ fn the_audit_lets_an_order_wait_for_a_holder_though_other_offers_have_come() {
     needs_exception(3_032_667);
 }
 
-/// The judge gives those lots to the order that rests across them.
 #[test]
-#[should_panic(expected = "nothing explains")]
-fn known_issue_an_earlier_waiter_has_the_lots_that_an_edit_lets_go() {
+fn an_order_that_has_waited_and_held_nothing_is_behind_one_that_has_rested_meanwhile() {
     needs_exception(5_008_961);
+}
+
+#[test]
+fn lots_that_two_edits_let_go_cross_in_their_turns() {
+    needs_exception(8_000_205);
 }
