@@ -105,13 +105,17 @@ impl Book {
     }
 
     /// An edit always holds what it would take, and a plain order only while it waits for a sweep.
-    fn wait(&mut self, waiter: Waiter, holds: bool) -> Check {
+    fn wait(&mut self, mut waiter: Waiter, holds: bool) -> Check {
         self.cut_holds_of_passed();
+        // An edit from an outage holds in its turn among the crosses, though the answer that ended that was its fence.
+        let is_down = self.matching.down.is_some();
+        let is_owed = is_down && matches!(waiter.entry, Entry::Replace(_));
+        let holds_late = std::mem::replace(&mut waiter.is_owed_holds, is_owed) && !is_down;
         let (now, Waiter { entry, wait, .. }) = (self.matching.now, &waiter);
         let is_plain = matches!(entry, Entry::Place { .. });
         let is_delayed = now < wait.delayed_until && !is_plain;
         require!(
-            is_delayed || self.may_wait(&waiter, now),
+            is_delayed || holds_late || self.may_wait(&waiter, now),
             Priority,
             "{entry:?} waits for nothing"
         );
@@ -199,7 +203,8 @@ impl Book {
             _ => {}
         }
         self.arrivals += 1;
-        self.entering = Some(Waiter { ticket, entry, arrival: self.arrivals, wait });
+        self.entering =
+            Some(Waiter { ticket, entry, arrival: self.arrivals, wait, is_owed_holds: false });
         Ok(())
     }
 

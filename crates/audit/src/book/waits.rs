@@ -30,6 +30,8 @@ pub struct Waiter {
     /// Counts the book's entries.
     pub arrival: u64,
     pub wait: Wait,
+    /// Whether it last began to wait while the book was down, and so holds nothing yet (D12).
+    pub is_owed_holds: bool,
 }
 
 impl Waiter {
