@@ -7,7 +7,7 @@
 | Code | Fresh races | Unexplained |
 |---|---|---|
 | `84e64642` | 38,000 from seed 7,000,000 | None |
-| With [1200](1200-one-rule-for-crosses.md)'s rule for crosses, and the fix below | GATE from seed 8,000,000 | One, 8000205 |
+| With [1200](1200-one-rule-for-crosses.md)'s rule for crosses, and the fix below | 100,000 from seed 8,000,000 | One, 8000205 |
 
 None was skipped. About 1.1% need the exception for an edit, and 1.4% that for a delay's own offer.
 
