@@ -13,10 +13,14 @@ pub const MOST_SKEW_MS: Millis = 600_000;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Clocks {
     heard: BTreeMap<GroupId, Millis>,
+    /// The most that each one's time has been ahead of this group's as it was heard, since that was last forgotten.
+    leads: BTreeMap<GroupId, i64>,
 }
 
 impl Clocks {
-    pub fn hear(&mut self, header: &Header) {
+    pub fn hear(&mut self, header: &Header, now: Millis) {
+        let lead = header.time.checked_signed_diff(now).unwrap_or(0);
+        self.leads.entry(header.group).and_modify(|most| *most = lead.max(*most)).or_insert(lead);
         let heard = self.heard.entry(header.group).or_default();
         *heard = header.time.max(*heard);
     }
@@ -43,6 +47,18 @@ impl Clocks {
     /// Whether `other` has told a time from `deadline` on.
     pub fn has_reached(&self, other: GroupId, deadline: Millis) -> bool {
         self.heard.get(&other).is_some_and(|time| *time >= deadline)
+    }
+
+    /// How long ago `other` told its last time, beyond its quickest message, if its clock has kept pace.
+    pub fn staleness(&self, other: GroupId, now: Millis) -> Millis {
+        let told = self.heard.get(&other).zip(self.leads.get(&other));
+        told.map_or(0, |(time, lead)| now.saturating_add_signed(*lead).saturating_sub(*time))
+    }
+
+    /// The last that `other` has told is known to be fresh. Clocks drift, so older leads say less than that.
+    pub fn renew_lead(&mut self, other: GroupId, now: Millis) {
+        let lead = self.heard.get(&other).and_then(|time| time.checked_signed_diff(now));
+        self.leads.extend(lead.map(|lead| (other, lead)));
     }
 
     /// Whether `other` has yet to reach a `deadline` that has passed here.

@@ -55,7 +55,7 @@ impl Exchange {
                     return;
                 }
                 self.members.follow(&self.cx, &extract.header);
-                self.cx.clocks.hear(&extract.header.header);
+                self.cx.clocks.hear(&extract.header.header, self.cx.now);
                 self.hear_calls(extract);
                 self.cx.engine.receive(extract, out);
                 self.warm_stream();

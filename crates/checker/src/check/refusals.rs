@@ -97,13 +97,15 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
     );
     let to_count = if act.request.counts_fills() { before + least } else { 0 };
     require!(tally, counted == to_count, "{id:?} counts {counted}, and not {to_count}");
+    // Its book may have ended it for another cause, while its end as contended was on its way.
+    let is_cut_short = act.is_contended()
+        || matches!(answer.record, Record::Completed { resting: 0, reason: Some(Some(_)), .. });
     let is_known =
-        reserved == 0 || !act.request.counts_fills() || act.is_unplaced() || act.is_contended();
+        reserved == 0 || !act.request.counts_fills() || act.is_unplaced() || is_cut_short;
     require!(tally, is_known, "{id:?} stayed, though it was told {told:?}");
     // It was sized by what had been picked. If less than that traded, it must not stay.
-    let is_sized = act.is_unplaced()
-        || act.counted() == counted
-        || act.counted() > counted && act.is_contended();
+    let is_sized =
+        act.is_unplaced() || act.counted() == counted || act.counted() > counted && is_cut_short;
     require!(
         tally,
         is_sized,

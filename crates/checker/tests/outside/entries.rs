@@ -154,4 +154,16 @@ fn an_edit_that_stays_though_it_counted_what_never_traded_is_caught() {
         _ => {}
     });
     assert!(forgery.says("answers tell all", "was placed less"));
+    // It has not stayed if its answer says that it has ended, for whatever cause.
+    for found in forgery.answers() {
+        if let Record::Escrowed { id, owner, .. } | Record::Completed { id, owner, .. } =
+            found.record
+            && edits.contains(&id)
+        {
+            let (receipt, fills, reason) = (found.at, Vec::new(), Some(Some(Reason::WouldTake)));
+            found.record =
+                Record::Completed { id, owner, receipt, fills, filled: 0, resting: 0, reason };
+        }
+    }
+    assert!(!forgery.says("answers tell all", "was placed less"));
 }

@@ -92,6 +92,7 @@ impl Exchange {
         }
         let questions = &mut self.keeper.partner(from).questions;
         if let Some(heard) = heard.filter(|number| questions.hear(*number, self.cx.now)) {
+            self.cx.clocks.renew_lead(from, self.cx.now);
             self.keeper.with_turn(from).push(Queued::Heard(heard));
         }
     }

@@ -5,7 +5,7 @@
 use super::BookId;
 use crate::exchange::Exchange;
 use crate::trading::holds::{Escrow, Role};
-use harbourline_types::book::{Ending, Entry, Move, Pick, Picks, Reply, Ruling, Ticket};
+use harbourline_types::book::{Ending, Entry, Move, Pick, Picks, Placing, Reply, Ruling, Ticket};
 use harbourline_types::{
     ActionId, FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason, Side, TimeInForce,
     Trade,
@@ -122,14 +122,18 @@ impl Exchange {
         }
     }
 
-    /// So does a bid that is as old as that by its sender's clock. It may have been answered as saved, and
+    /// So does a bid that was sent as late as that, or whose message was held up for as long. It may have been answered as saved, and
     /// must not take what came after it, or be passed by that (D16).
     pub(super) fn notice_late_bids(&mut self, sender: GroupId, entries: &[Entry]) {
         let lasts = self.cx.genesis.timings.fill_deadline_ms;
-        let mut dates = entries.iter().filter_map(Entry::placing).map(|bid| bid.date);
+        let (clocks, now) = (&self.cx.clocks, self.cx.now);
+        let is_late = |bid: &Placing| {
+            matches!(bid.tif, TimeInForce::Gtc | TimeInForce::PostOnly)
+                && (clocks.has_reached(sender, bid.date.saturating_add(lasts))
+                    || clocks.staleness(sender, now) >= lasts)
+        };
         let questions = &mut self.keeper.partner(sender).questions;
-        if questions.why_down().is_none()
-            && dates.any(|date| self.cx.clocks.has_reached(sender, date.saturating_add(lasts)))
+        if questions.why_down().is_none() && entries.iter().filter_map(Entry::placing).any(is_late)
         {
             questions.go_down(Reason::GroupUnreachable);
         }

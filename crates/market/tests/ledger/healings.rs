@@ -87,3 +87,45 @@ fn an_edit_is_not_told_that_its_offer_has_traded_if_this_group_refused_those_pic
         }
     }
 }
+
+#[test]
+fn a_saved_bid_keeps_its_turn_though_the_message_that_brings_it_is_as_old_as_itself() {
+    for ahead in [0, 5_000] {
+        let mut s = Script::new(3, 3);
+        s.groups[BASE.index()].ahead = ahead;
+        s.rest(OTHER, sell(200, 1));
+        s.rest(OTHER, buy(1, 1));
+        let quick = s.conditions.delay_ms;
+        let bid = s.place(OWNER, buy(100, 1), Gtc);
+        s.conditions.delay_ms = (3_000, 3_000);
+        s.run_for(10);
+        s.conditions.delay_ms = quick;
+        s.apart.insert((BASE, QUOTE));
+        s.answer(bid);
+        s.rest(KEY, sell(100, 1));
+        s.rest(OTHER, sell(99, 1));
+        s.run_for(1_200);
+        s.finish();
+        let prices = Vec::from_iter(s.settled(BASE).iter().map(|trade| trade.price));
+        assert_eq!(prices, [100], "with the keeper {ahead} ms ahead");
+    }
+}
+
+#[test]
+fn an_edit_whose_fence_is_the_answer_that_ends_an_outage_holds_and_passes_the_audit() {
+    for wait in (0..600).step_by(100) {
+        let mut s = Script::new(3, 3);
+        s.rest(OWNER, buy(100, 1));
+        let old = s.rest(OTHER, sell(110, 1));
+        s.cut.insert(BASE);
+        s.place(KEY, sell(105, 1), Ioc);
+        s.run_for(3_000);
+        s.cut.clear();
+        s.run_for(wait);
+        s.conditions.delay_ms = (200, 200);
+        s.order(OTHER, Order { replaces: Some(old), ..Order::new(sell(100, 1), Gtc) });
+        s.run_for(5_000);
+        s.finish();
+        assert_eq!(s.settled(BASE).len(), 1);
+    }
+}

@@ -180,13 +180,13 @@ fn nor_in_a_sweep_of_three_groups() {
     assert!(fills_in(&evidence).iter().any(is_certified));
 }
 
-/// The offers rest while the two groups hear nothing of each other. The bid reaches the book last, and takes.
+/// The offers rest while the two groups hear nothing of each other. The bid is the last, and takes.
 #[test]
 fn nor_in_a_match_in_which_both_claim() {
     let mut net = guarded();
     cut_between_the_two(&mut net, true);
-    let bid = rest(&mut net, TAKER, Side::Buy, 12, 6);
     let offer = two_makers(&mut net);
+    let bid = rest(&mut net, TAKER, Side::Buy, 12, 6);
     cut_between_the_two(&mut net, false);
     net.run(2_500);
     let evidence = keeps_apart(&mut net, (SMALL, offer), OTHER);
