@@ -6,6 +6,7 @@ use crate::delay::DelayLine;
 use crate::handle::{Handle, Message};
 use crate::kept_time::KeptTime;
 use crate::load::Load;
+use crate::memory::HugePages;
 use crate::net::{self, Network};
 use crate::statuses::{Asker, Statuses};
 use crate::syncs::Syncs;
@@ -56,6 +57,7 @@ pub struct Driver {
     syncs: Syncs,
     statuses: Statuses,
     load: Load,
+    huge_pages: HugePages,
     turns: Timer,
     /// How late it has woken for its alarms.
     lateness: Timer,
@@ -139,6 +141,7 @@ impl Driver {
             executor: spawn_jobs("executor", || (), handle.clone())?,
             syncs: Syncs::new(config.tuning.disk),
             load: Load::new(Instant::now(), process::cores()),
+            huge_pages: HugePages::new(config.tuning.memory.huge_pages),
             turns: Timer::default(),
             lateness: Timer::default(),
             delayed: DelayLine::default(),
@@ -330,7 +333,10 @@ impl Driver {
             }
             Effect::Disk(op) => self.store.submit(op),
             Effect::Job(job) => ensure!(self.jobs.send(job).is_ok(), "a background job failed"),
-            Effect::Execute(job) => ensure!(self.executor.send(job).is_ok(), "the ledger failed"),
+            Effect::Execute(job) => {
+                ensure!(self.executor.send(job).is_ok(), "the ledger failed");
+                self.huge_pages.note_large_commit(Instant::now());
+            }
             Effect::Halt(reason) => bail!("the peer halted: {reason}"),
         }
         Ok(())

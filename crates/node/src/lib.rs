@@ -123,7 +123,6 @@ impl Node {
         process::outlive_stray_signals()?;
         memory::allow_huge_pages(false);
         let mut config = Config::load_for(&args.config, args.upgrade_to.is_some())?;
-        memory::allow_huge_pages(config.tuning.memory.huge_pages);
         settings::check(&config)
             .with_context(|| format!("config file {}", args.config.display()))?;
         logging::start(&config.log_level)?;
