@@ -25,8 +25,10 @@ pub const UDP: usize = 1 << (usize::BITS - 2);
 /// With a shorter round trip, TCP makes light of a few losses.
 const NEAR: Duration = Duration::from_millis(5);
 const NEAR_LOSSES: u64 = 8;
-/// How often a link with no courier is looked at, while it is used.
+/// How often a link with no courier is looked at, while it is used. A look is a system call, so a near
+/// link that has lost nothing gets fewer.
 const LOOK_EVERY: Duration = Duration::from_millis(40);
+const LOOK_NEAR_EVERY: Duration = Duration::from_millis(400);
 /// How often the timers of a courier run while its socket is full.
 const WHILE_BLOCKED: Duration = Duration::from_millis(10);
 /// How long a link goes without a UDP socket that could not be opened, or was flooded.
@@ -126,7 +128,8 @@ impl Network {
         let has_lost = figures.lost > if least_trip < NEAR { NEAR_LOSSES } else { 0 };
         // A packet that was sent again for nothing counts as lost until the other end says so.
         let is_sure = std::mem::replace(&mut open.has_lost, has_lost) && has_lost;
-        open.deadline = self.now + LOOK_EVERY + figures.round_trip * u32::from(has_lost);
+        let gap = if least_trip < NEAR && figures.lost == 0 { LOOK_NEAR_EVERY } else { LOOK_EVERY };
+        open.deadline = self.now + gap + figures.round_trip * u32::from(has_lost);
         if is_sure || self.settings.wants_couriers {
             self.begin_courier(id).unwrap_or_else(|error| self.close(id, &error));
         }
