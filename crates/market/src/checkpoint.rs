@@ -17,7 +17,7 @@ use crate::salts::Salts;
 use crate::sender::Sender;
 use crate::stops::Purges;
 use crate::sweeps::Sweeps;
-use crate::tables::{Expiring, Keyed, Paged};
+use crate::tables::{Cells, Expiring, Keyed, Paged};
 use crate::trading::Trading;
 use crate::upgrade::Upgrade;
 use crate::waiting::Waits;
@@ -65,18 +65,36 @@ pub(crate) enum Section {
 }
 
 /// The chunks of a section that holds cells.
-pub(crate) fn table<T: Serialize>(
+pub(crate) fn table<T: Clone + Serialize>(
     section: Section,
-    mut cells: impl ExactSizeIterator<Item = Option<T>>,
+    cells: Cells<T>,
+) -> impl Iterator<Item = Bytes> {
+    chunks(section, cells, |cells, chunk| {
+        codec::encode_onto(&cells.lend().expect("a cell is left"), chunk)
+    })
+}
+
+/// The same for cells that are made as they are read.
+pub(crate) fn made_table<T: Serialize>(
+    section: Section,
+    cells: impl ExactSizeIterator<Item = Option<T>>,
+) -> impl Iterator<Item = Bytes> {
+    chunks(section, cells, |cells, chunk| {
+        codec::encode_onto(&cells.next().expect("a cell is left"), chunk)
+    })
+}
+
+fn chunks<C: ExactSizeIterator>(
+    section: Section,
+    mut cells: C,
+    add_next: impl Fn(&mut C, Vec<u8>) -> Vec<u8>,
 ) -> impl Iterator<Item = Bytes> {
     std::iter::from_fn(move || {
-        let room = cells.len().saturating_mul(size_of::<T>()).min(1 << 20);
+        let room = cells.len().saturating_mul(size_of::<C::Item>()).min(1 << 20);
         let mut chunk =
             (room > 0).then(|| codec::encode_onto(&section, Vec::with_capacity(room)))?;
-        while chunk.len() < CHUNK_BYTES
-            && let Some(cell) = cells.next()
-        {
-            chunk = codec::encode_onto(&cell, chunk);
+        while chunk.len() < CHUNK_BYTES && cells.len() > 0 {
+            chunk = add_next(&mut cells, chunk);
         }
         Some(chunk.into())
     })

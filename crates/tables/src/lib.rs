@@ -6,5 +6,5 @@ mod paged;
 mod sorted;
 
 pub use index::Index;
-pub use paged::Paged;
+pub use paged::{Cells, Paged};
 pub use sorted::Sorted;

@@ -88,16 +88,8 @@ impl<T: Clone> Paged<T> {
         value
     }
 
-    /// Every cell, in order. A frozen copy lets go of each shelf once it has been read, so that the
-    /// live one need not copy those pages.
-    pub fn into_cells(mut self) -> impl ExactSizeIterator<Item = Option<T>> {
-        (0..self.len).map(move |position| {
-            let at = position as usize;
-            if at > 0 && at.is_multiple_of(PAGE * SHELF) {
-                self.shelves[at / PAGE / SHELF - 1] = vacant();
-            }
-            self.get(position).cloned()
-        })
+    pub fn into_cells(self) -> Cells<T> {
+        Cells { table: self, next: 0 }
     }
 
     /// The full cells, in order.
@@ -105,6 +97,42 @@ impl<T: Clone> Paged<T> {
         (0..self.len).filter_map(|position| Some((position, self.get(position)?)))
     }
 }
+
+/// Every cell of a frozen copy, in order. It lets go of each shelf once that has been read, so that the
+/// live table need not copy those pages.
+pub struct Cells<T> {
+    table: Paged<T>,
+    next: u32,
+}
+
+impl<T: Clone> Cells<T> {
+    /// The next cell, without the copy that [`Iterator::next`] makes.
+    pub fn lend(&mut self) -> Option<Option<&T>> {
+        let position = Some(self.next).filter(|next| *next < self.table.len)?;
+        let at = position as usize;
+        if at > 0 && at.is_multiple_of(PAGE * SHELF) {
+            self.table.shelves[at / PAGE / SHELF - 1] = vacant();
+        }
+        self.next += 1;
+        // Pages lie anywhere, so the processor cannot foresee them.
+        self.table.warm(position.saturating_add(PAGE as u32 / 2));
+        Some(self.table.get(position))
+    }
+}
+
+impl<T: Clone> Iterator for Cells<T> {
+    type Item = Option<T>;
+
+    fn next(&mut self) -> Option<Option<T>> {
+        self.lend().map(Option::<&T>::cloned)
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.next..self.table.len).size_hint()
+    }
+}
+
+impl<T: Clone> ExactSizeIterator for Cells<T> {}
 
 #[cfg(test)]
 mod tests {

@@ -1,13 +1,13 @@
 //! The accounts' part of a checkpoint.
 
 use crate::accounts::{AccountNo, Accounts};
-use crate::checkpoint::{Section, buckets, read_bucket, read_rows, table};
+use crate::checkpoint::{Section, buckets, made_table, read_bucket, read_rows};
 use harbourline_types::Bytes;
 use harbourline_types::codec::DecodeError;
 
 impl Accounts {
     pub fn save(&self) -> (u32, impl Iterator<Item = Bytes> + use<>) {
-        let tables = table(Section::Accounts, self.freeze())
+        let tables = made_table(Section::Accounts, self.freeze())
             .chain(buckets(Section::Stops, self.stops.0.freeze()))
             .chain(buckets(Section::Bonds, self.bonds.freeze()))
             .chain(buckets(Section::Listed, self.dust.listed.freeze()))

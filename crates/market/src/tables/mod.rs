@@ -11,7 +11,7 @@ pub use by_key::ByKey;
 pub(crate) use expiring::keyed;
 pub use expiring::{Expiring, Keyed};
 pub use harbourline_flow::warm;
-pub use harbourline_tables::{Index, Paged, Sorted};
+pub use harbourline_tables::{Cells, Index, Paged, Sorted};
 pub use lists::{Links, List};
 pub use lookup::Lookup;
 pub use short::{Key, Mark};
