@@ -6,6 +6,9 @@ With [1200](1200-one-rule-for-crosses.md) in, the suite's runs were repeated sid
 
 - [An edit was told that its offer had traded](bugs/edit-told-its-offer-had-traded.md).
 - **A saved bid came in the very message that had been held up**, so its sender's time in that message was as old as the bid, and [1200](1200-one-rule-for-crosses.md)'s test of lateness saw nothing. Real links deliver such messages; the ledger's test rig dropped them. A keeper now also knows how far ahead each group's clock has been at best, and so how stale a message is. A question that is answered renews that, since clocks drift. Turns still go by each group's own clock, so a sender that is seconds ahead has its saved bids count as that much later.
+- [A race's loser was told `offer_gone`](bugs/losers-told-gone-too-soon.md#a-winner-that-ends-in-the-same-extract), with the winner's abort in the same extract.
+- [A group was out of reach for want of one acknowledgement](bugs/bare-acknowledgement-has-one-route.md).
+- **The member that aborted** ([1033](1033-an-offer-that-closes-on-a-late-word.md#still-open)) had failed a debug assertion, that inputs which wait for their check miss no block. Release builds have none, and the cost was one block's wait. By our reading, `Order::draft` asked twice whether its queue overflowed, and an overdue block of its own, as after an outage, had the queue dealt anew in between. It now asks once. That has no test; it showed once in about 250 runs.
 - **The audit failed honest runs**, for a short time, by our own change: an edit from an outage [holds as the book comes up](bugs/place-is-lost.md), a moment before it is told of its fence. We had landed that on the ledger's tests alone. Ten of 42 runs showed it.
 
 ## Corrections of the checker, for a second reader
@@ -15,6 +18,9 @@ With [1200](1200-one-rule-for-crosses.md) in, the suite's runs were repeated sid
 | best offer first | An ioc passed a bid that a waiting edit held. The edit's old offer then ended as a self-trade, so it took nothing. | D12: later orders pass what is held. | It took a holder to end up with its lots. Where a record has the keeper's commits it now asks those, as "no offer is passed" does. | `an_ioc_may_leave_an_offer_only_if_a_waiting_order_holds_it` |
 | no receipt lost | A bid closed as expired 31 ms early by its own group's time. The keeper's was past the expiry. | D14: the keeper picks no offer from its expiry on. `the_earlier_clock_ends_a_bid` and the audit have always had this, and D14 now says it. | An order has also expired if its keeper ruled so, in a commit dated from its expiry on. | `an_offer_that_closes_ahead_of_its_expiry_*` |
 | answers tell all | An edit was being ended as `contended`, since its old offer's fill was in doubt. The book closed it as `would_take` first. | D12: it does not stay. | It wanted that one cause. Any answer with nothing resting and a reason will do. | `an_edit_that_stays_though_it_counted_*` |
+| no offer is passed | An edit ran while its book was down, with picks of its old offer open, and placed nothing. | [946](946-the-books-exact-rules.md): `InDoubt` | It knew that only of edits that were entered again, and owed this one to takers. | `an_edit_is_not_in_the_book_if_*` |
+| no offer is passed | Edits from an outage held a bid in their turn. A better bid came later. | D12 | It spent their holds on the best bid of all. In a cross it now spends them on none that is later than the offer in question. | `an_edit_of_an_outage_holds_*` |
+| answers tell all | An ask passed a bid of its owner's, which the book had placed for an edit. The sender had answered that edit alone, as unplaced. | D18 | It wanted a close of each listed offer. An edit that was never placed has none, and is as surely over. | `an_answer_may_list_an_edit_*` |
 
 ## A run that had nothing to check
 

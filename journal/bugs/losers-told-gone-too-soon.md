@@ -30,3 +30,9 @@ A sender cannot always tell whose lots a failed fill had: it may abort a claim w
 A sweep was also told `offer_gone` of a bid that had yet to reach the book. Both had one cause: the book spoke of an offer that only its own group knows. That group refuses the sweep in any case, so it now looks (`lacks_named_offers`), and says `contended` while the offer is open. The sweep then tries again, which costs a loser 10 ms and one more attempt. Waiting in the book would have needed a new kind of wait in three books.
 
 A sender that is ahead of its keeper likewise turns `not_enough_offered` into `group_unreachable`, as it did for plain asks. The tests are `healings::a_sweep_is_not_told_*`.
+
+## A winner that ends in the same extract
+
+The checker found one more way, after all peers were killed. A sender heard the winner's grant, the losers' rulings and the winner's abort together. The engine applies a whole extract before the ledger follows its events, so at the rulings it had already forgotten the grant, and no fill seemed to have the ask. A loser now also waits for each claim that has ended in the engine and not yet in the ledger, which takes no time.
+
+We first guessed that a claim which has been given up records no grant. A test for that passed with no fix. The test is `healings::a_loser_is_not_told_*`.

@@ -45,7 +45,10 @@ pub fn tell_all(view: &View, tally: &mut Tally) {
     for event in view.events {
         let Event::Cancelled { id, offers, back_us } = event else { continue };
         for offer in offers {
-            let close = view.acts.get(offer).and_then(Act::close);
+            // A book may have placed an edit that its sender, alone, has answered as unplaced (D18).
+            let offered = view.acts.get(offer);
+            let close =
+                offered.and_then(|it| if it.is_unplaced() { it.receipt() } else { it.close() });
             require!(
                 tally,
                 close.is_some(),

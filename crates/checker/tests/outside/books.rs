@@ -410,3 +410,43 @@ fn a_wait_for_a_sweep_ends_half_way_from_the_deadline_to_the_appeal() {
     is_caught(waiting(2250, "waits have causes"), "for nothing");
     is_caught(waiting(2100, "sweeps hide nothing"), "did not wait");
 }
+
+#[test]
+fn an_edit_is_not_in_the_book_if_that_was_down_with_picks_of_its_old_offer_open() {
+    let verdict = |has_picks: bool, taken: Taken, check| {
+        let mut story = three_asks(0);
+        has_picks.then(|| story.buy(40, 1, 100, &[(10, 1, 100)]));
+        story.make(Move::Down(Reason::GroupUnreachable));
+        let order = placing(11, Sell, 2, 99, Gtc);
+        let edit = Entry::Replace { old: id(10), order, counts_picks: true, most_picked: 2 };
+        let ticket = story.enter(Sell, edit);
+        story.make(Move::Released(ticket));
+        story.make(Move::Up);
+        story.buy(50, 1, 100, &[taken]);
+        story.verdict(check)
+    };
+    assert_eq!(verdict(true, (20, 1, 100), "no offer is passed"), "");
+    is_caught(verdict(false, (20, 1, 100), "no offer is passed"), "and passed");
+    is_caught(verdict(true, (11, 1, 99), "picks are on offer"), "not on offer");
+}
+
+#[test]
+fn an_edit_of_an_outage_holds_an_offer_of_its_turn_and_no_better_one_that_came_later() {
+    let healed = |holds| {
+        let mut story = Story::new(0);
+        story.ask(10, 1, 110);
+        story.make(Move::Down(Reason::GroupUnreachable));
+        let order = placing(11, Sell, 1, 100, Gtc);
+        let edit = Entry::Replace { old: id(10), order, counts_picks: true, most_picked: 1 };
+        let ticket = story.enter(Sell, edit);
+        story.make(Move::Waits { ticket, holds });
+        for (order, side, price) in [(20, Buy, 100), (30, Sell, 100), (40, Buy, 101)] {
+            story.run(Placing { date: order.into(), ..placing(order, side, 1, price, Gtc) }, &[]);
+        }
+        story.make(Move::Up);
+        story.bind(40, &[(30, 1, 100)]);
+        story.verdict("no offer is passed")
+    };
+    assert_eq!(healed(true), "");
+    is_caught(healed(false), "ahead of");
+}

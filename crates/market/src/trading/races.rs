@@ -78,8 +78,10 @@ impl Exchange {
             if fill.home == ask.group {
                 hold.open.legs.iter().any(|leg| leg.claimant.order == *ask)
             } else {
+                // The engine takes a whole extract first. So a claim may have ended there, and its end come next.
+                let granted = self.cx.engine.granted_by(*fill, ask.group);
                 self.cx.half(hold.open.legs[0].limit.market) == (Side::Buy, ask.group)
-                    && self.cx.engine.granted_by(*fill, ask.group).iter().any(is_sold)
+                    && granted.is_none_or(|trades| trades.iter().any(is_sold))
             }
         };
         self.trading.holds.iter().filter(has_it).map(|(fill, _)| fill).collect()

@@ -1,7 +1,9 @@
 //! Orders keep their turns through a cut, and none is told that an open offer has gone (D4, D16, D18).
 
+use crate::harness::Conditions;
 use crate::script::*;
 use harbourline_types::*;
+use std::sync::Arc;
 
 const OWNER: u64 = 0;
 const KEY: u64 = 1;
@@ -127,5 +129,26 @@ fn an_edit_whose_fence_is_the_answer_that_ends_an_outage_holds_and_passes_the_au
         s.run_for(5_000);
         s.finish();
         assert_eq!(s.settled(BASE).len(), 1);
+    }
+}
+
+#[test]
+fn a_loser_is_not_told_that_an_offer_is_gone_if_one_batch_brings_its_ruling_and_the_winners_abort()
+{
+    let (genesis, opening) = with_delay((3, 3), 0);
+    let timings = Timings { fill_deadline_ms: 1_200, ..genesis.timings };
+    let genesis =
+        Arc::new(Genesis::new(GenesisFile { timings, ..GenesisFile::clone(&genesis) }).unwrap());
+    for lag in (1_100..1_900).step_by(100) {
+        let mut s = Script::on((genesis.clone(), opening.clone()), Conditions::CALM, 1);
+        let ask = s.rest(OWNER, sell(100, 1));
+        let takes = [KEY, OTHER].map(|trader| s.take(trader, buy(100, 1), ask));
+        s.deaf.insert(QUOTE);
+        s.run_for(lag);
+        s.deaf.clear();
+        s.run_for(6_000);
+        s.finish();
+        let is_told_gone = takes.map(|take| s.outcome(take)).contains(&Err(Reason::OfferGone));
+        assert!(!is_told_gone || !s.settled(BASE).is_empty(), "with a lag of {lag} ms");
     }
 }

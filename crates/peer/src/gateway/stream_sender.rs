@@ -13,7 +13,7 @@ use crate::wire::PeerMessage;
 use harbourline_flow::Due;
 use harbourline_flow::TimeoutEstimator;
 use harbourline_replica::Timer;
-use harbourline_types::{Envelope, GroupId, Height, Input, Micros, PeerId, Seat};
+use harbourline_types::{Envelope, GroupId, Height, Input, Message, Micros, PeerId, Seat};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -67,6 +67,8 @@ struct Stream {
     stood_down: Micros,
     /// The last commit for which this member gave a word that is likely to be enough.
     worded: Height,
+    /// How much of the other group's stream this one has last acknowledged.
+    said_ack: u64,
 }
 
 pub struct StreamSender {
@@ -196,7 +198,12 @@ impl StreamSender {
             segment.last_sequence = segment.last_sequence.max(envelope.sequence);
             segment.expects_reply |= envelope.message.expects_reply();
             segment.has_claim |= envelope.message.taker().is_some();
-            segment.is_rescue |= is_rescue(&envelope.message);
+            // Nothing acknowledges a bare acknowledgement, so only its repeat shows that its route has lost it.
+            let said = &mut self.streams.entry(envelope.to).or_default().said_ack;
+            let is_repeat = std::mem::replace(said, envelope.ack) == envelope.ack
+                && envelope.sequence == 0
+                && envelope.message == Message::Ack;
+            segment.is_rescue |= is_repeat || is_rescue(&envelope.message);
             if on_a_fills_path(self.me.group(), &envelope.message) {
                 segment.priority = Priority::Now;
             }

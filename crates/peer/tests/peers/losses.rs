@@ -2,8 +2,9 @@
 
 use crate::*;
 use harbourline_fuzz::Wire;
+use harbourline_peer::wire::{PeerMessage, decode_frame};
 use harbourline_types::io::Event;
-use harbourline_types::{Balance, fixture::trader_key};
+use harbourline_types::{Balance, Input, fixture::trader_key};
 
 const FUNDS: u64 = 1 << 40;
 
@@ -71,4 +72,25 @@ fn a_request_to_resend_that_is_lost_with_its_link_is_made_again() {
     assert!(height(&net, 1) < height(&net, 0));
     net.tap = Box::new(|_, frame| vec![frame]);
     assert!(net.run_until(10_000, |net| height(net, 1) == height(net, 0)));
+}
+
+#[test]
+fn routes_that_lose_bare_acknowledgements_put_no_group_out_of_reach() {
+    let mut net = network();
+    rest(&mut net, 0, Side::Buy, 10, 1);
+    net.run(1_000);
+    let failing = [1, 2].map(|seat| Wire::Peers { from: PeerId(4 + seat), to: PeerId(seat) });
+    net.tap = Box::new(move |wire, frame| {
+        // A backup sender says so only as it begins to stand in, so that word cannot be counted on.
+        let is_lost = decode_frame(&frame).into_iter().flatten().any(|message| match message {
+            PeerMessage::Input(Input::Stream(_)) => failing.contains(&wire),
+            message => matches!(message, PeerMessage::BackingUp),
+        });
+        Vec::from_iter((!is_lost).then_some(frame))
+    });
+    // The keeper tells its best ask, and the sender has nothing to say but that it has heard.
+    rest(&mut net, 1, Side::Sell, 20, 1);
+    net.run(4_000);
+    let (answer, _) = act(&mut net, 1, order(limit(0, Side::Sell, 10, 1), TimeInForce::Ioc));
+    assert_eq!(answer.trades().count(), 1, "{answer:?}");
 }

@@ -134,7 +134,8 @@ impl Order {
         }
         let links = self.links(cx, round)?;
         let is_bare = self.pacer.is_between_waves(round, now) && !demand.wave_started;
-        if cx.unchecked != Unchecked::None && (!is_bare || self.queue.overflows()) {
+        let overflows = self.queue.overflows();
+        if cx.unchecked != Unchecked::None && (!is_bare || overflows) {
             cx.unchecked = Unchecked::CalledFor;
             return None;
         }
@@ -151,7 +152,7 @@ impl Order {
             && vertex.parent(cx.me.index()).is_some();
         let may_carry = role.stands() || (role == Role::Vote && !is_in_step);
         let carries = self.pacer.make_block(may_carry.then_some(demand), now)
-            || (self.queue.overflows() && role != Role::Pass);
+            || (overflows && role != Role::Pass);
         let batch = if carries { self.queue.pop() } else { None };
         if let Some(batch) = &batch {
             cx.stages.queue.record(batch.since, now);

@@ -49,7 +49,9 @@ pub fn none_passed(view: &View, tally: &mut Tally) {
 /// Of the offers that surely cross, the two whose later one has the earliest turn.
 fn first_cross<'a, 'b>(book: &'b Book<'a>) -> Option<[&'b Offer<'a>; 2]> {
     let is_free = |offer: &Offer, other: &Offer| {
-        book.left_for(want_of(other), false, &[]).iter().any(|it| it.0.id() == offer.id())
+        book.left_through(offer.turn(), want_of(other), false, &[])
+            .iter()
+            .any(|it| it.0.id() == offer.id())
     };
     let mut crossed = book.crossed();
     crossed.sort_by_key(|[_, newer]| newer.turn());
@@ -68,8 +70,8 @@ fn judge_picks(book: &Book, want: Want, is_sweep: bool, picks: &[Pick], tally: &
     else {
         return;
     };
-    let is_older = |it: &&Offer| book.offer(want.id).is_none_or(|taker| it.turn() < taker.turn());
-    let best = book.left_for(want, is_sweep, picks).into_iter().map(|it| it.0).find(is_older);
+    let turn = book.offer(want.id).map_or((u64::MAX, u64::MAX), Offer::turn);
+    let best = book.left_through(turn, want, is_sweep, picks).first().map(|it| it.0);
     let passed = best.filter(|it| it.priority < last.priority).map(Offer::id);
     let (id, taken, at) = (want.id, last.id(), book.now.at);
     require!(tally, passed.is_none(), "{id:?} took {taken:?} at {at:?}, and passed {passed:?}");

@@ -215,7 +215,12 @@ impl<'a> Book<'a> {
         // Its group enters it again if the book cannot yet tell its size.
         let old =
             self.offer(old).filter(|_| !self.view.steps.entered_again.contains(&order.party.order));
+        let is_in_doubt = |old: &Offer| {
+            self.down.is_some() && old.picked > old.spent
+                || self.ties.values().any(|tie| lots_of(&tie.picks, Some(old.id())) > 0)
+        };
         match old.filter(|old| old.free() > 0 && old.picked <= most_picked) {
+            Some(old) if counts_picks && is_in_doubt(old) => (0, 0),
             Some(old) if counts_picks => (order.limit.lots.saturating_sub(old.picked), old.picked),
             Some(_) => (order.limit.lots, 0),
             None => (0, 0),
@@ -462,8 +467,21 @@ impl<'a> Book<'a> {
 
     /// The lots of others' that `want` could surely have had beside its `picks`, best first.
     pub fn left_for(&self, want: Want, is_sweep: bool, picks: &[Pick]) -> Vec<(&Offer<'a>, u64)> {
+        self.left_through((u64::MAX, u64::MAX), want, is_sweep, picks)
+    }
+
+    /// The same among the offers up to one turn. Where offers cross, an edit holds in its turn, and so no later ones (D12).
+    pub fn left_through(
+        &self,
+        turn: (u64, u64),
+        want: Want,
+        is_sweep: bool,
+        picks: &[Pick],
+    ) -> Vec<(&Offer<'a>, u64)> {
         let mut rivals = self.rivals(want, is_sweep);
-        let sure = self.within(want).filter(|it| it.is_sure && it.owner() != want.owner);
+        let sure = self
+            .within(want)
+            .filter(|it| it.is_sure && it.owner() != want.owner && it.turn() <= turn);
         let mut unheld = |offer: &Offer| {
             let mut left = offer.free().saturating_sub(lots_of(picks, Some(offer.id())));
             for rival in rivals.iter_mut().filter(|it| it.meets(offer)) {
