@@ -202,3 +202,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `second-copy-waits.patch` applies to `454516c8`. A stream's second copy is then ordered only if its first fails ([1112](../1112-the-second-copy-waits.md)).
 
 `previews-and-slow-member.patch` applies to `e5c4f5c6`. It sends a block's inputs ahead of it ([1063](../1063-previews.md)), and goes round a slow member ([1064](../1064-a-slow-member.md)). Two tests fail with it.
+
+`veils/` has two patches that apply in turn to `c2c0500c`. Between sites, members then sign with their votes ([1311](../1311-guesses-on-a-copy.md)). They compile there, and were tested on earlier commits. One test fails with the second.
