@@ -68,6 +68,8 @@ Such a cross now waits for the earlier orders that are parked, in the book, its 
 
 ## Still open
 
+All three have since been mended ([1200](1200-one-rule-for-crosses.md), [1201](1201-the-checkers-rare-failures.md)).
+
 - **A sweep is told `offer_gone` of a bid that has yet to reach the book.** The bid had been answered by its receipt 7.9 s before, as an outage of its keeper began. At the healing the sweep ran one commit ahead of it. A take asks the sender in that case (D5), and a sweep does not (`Book::why_short`). It breaks "one rival wins", and the checker is right.
 - **A member aborted**, once, in seed 1. It stopped answering about 2 s after an outage that had halved its group. Our script had deleted its log.
 - **After a second outage, orders of the first cross out of turn**, once, in seed 4. The first healing's fills failed, and at the next an ask at 742 took ahead of an earlier one at 1000. By reading, `was_parked` is never cleared, so that ask was not parked again. D16 says that such orders cross in the order of their escrow.

@@ -398,6 +398,8 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 1010 [A self-trade is a cancel](1010-a-self-trade-is-a-cancel.md)
 - 1011 [An edit counts what has traded](1011-an-edit-counts-what-has-traded.md)
 - 1012 [Hidden lots, crosses, and a commit's shares](1012-hidden-lots-and-crosses.md)
+- 1200 [One rule for crosses](1200-one-rule-for-crosses.md)
+- 1201 [The checker's rare failures](1201-the-checkers-rare-failures.md)
 - 1220 [The one book's gate, its upgrade, and the old bugs of priority](1220-the-one-books-gate.md)
 - 1030 [Checking the one book from outside](1030-checking-the-one-book-from-outside.md)
 - 1031 [The suites on real peers, on the one book](1031-the-suites-on-real-peers.md)

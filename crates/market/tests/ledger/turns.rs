@@ -437,3 +437,22 @@ fn hundreds_of_edits_that_come_to_cross_all_end_their_offers() {
     s.finish();
     assert!(olds.into_iter().all(|old| s.closed(old).is_some()), "an admitted edit was called off");
 }
+
+#[test]
+#[should_panic(expected = "the ioc passed a bid that nobody took")]
+fn known_issue_an_order_passes_an_offer_whose_holder_then_places_nothing() {
+    let sold_at = |has_edit: bool| {
+        let mut s = Script::delaying((2, 4), 900);
+        [100, 96].into_iter().for_each(|price| _ = s.rest(0, buy(price, 1)));
+        let old = s.rest(1, sell(110, 1));
+        has_edit.then(|| s.act(1, BASE, crate::endings::replacing(old, sell(100, 1), Gtc)));
+        s.run_for(40);
+        let ioc = s.place(2, sell(96, 1), Ioc);
+        s.run_for(40);
+        s.take(3, buy(110, 1), old);
+        s.finish();
+        prices(&s, ioc)
+    };
+    assert_eq!(sold_at(false), [100]);
+    assert_eq!(sold_at(true), [100], "the ioc passed a bid that nobody took");
+}
