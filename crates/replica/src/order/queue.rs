@@ -10,6 +10,9 @@ use crate::{Backlog, Settings, SubmitError, Urgency};
 
 /// A block takes no further request once its requests have this much work, which a commit can run at once (B1).
 const MOST_WORK: usize = 7_800;
+/// Streams may fill a block up to this many times its usual size. With their copies they take up to three times
+/// the bytes of the requests behind them, and any that found no room would wait behind new orders (journal 1250).
+const STREAM_FACTOR: usize = 8;
 
 fn work_of(input: &Input) -> usize {
     if let Input::Request { request, .. } = input { 2 + request.request.actions.len() } else { 0 }
@@ -97,7 +100,7 @@ impl InputQueue {
         let first_with_room = |limit| self.batches.iter().position(|batch| fits(batch, limit));
         let place = match urgency {
             // A fill has waited its turn once, as an order, and holds others' funds until it ends.
-            _ if input.is_of_a_stream() => first_with_room(2 * share.max(settings.block_bytes)),
+            _ if input.is_of_a_stream() => first_with_room(STREAM_FACTOR * settings.block_bytes),
             Urgency::Foremost => first_with_room(2 * share),
             _ => {
                 (self.batches.len().checked_sub(1)).filter(|last| fits(&self.batches[*last], share))
@@ -223,6 +226,23 @@ mod tests {
         let rest = std::iter::from_fn(|| queue.pop()).flat_map(|batch| batch.inputs);
         assert!(rest.eq((8..100).map(input)));
         assert_eq!(queue.backlog(0), Backlog::default());
+    }
+
+    #[test]
+    fn streams_of_several_times_a_blocks_size_pass_all_the_requests_that_wait() {
+        let genesis = fixture::small_network(2, 1, 1).0;
+        let records = [Record::Gone(Vec::new())];
+        let commit = fixture::certify(&genesis, (GroupId(1), 1, 0), Digest::ZERO, &records);
+        let stream = Input::Stream(commit.extract(&[0]));
+        let block_bytes = 64 * codec::encode(&input(0)).len();
+        let count = 4 * block_bytes / codec::encode(&stream).len();
+        let streams = || std::iter::repeat_n(stream.clone(), count);
+        let (mut queue, settings) =
+            (InputQueue::default(), Settings { block_bytes, ..Default::default() });
+        for input in (0..250).map(input).chain(streams()) {
+            queue.push(input, Urgency::Urgent, &settings, 0).unwrap();
+        }
+        assert!(queue.pop().unwrap().inputs.into_iter().eq((0..64).map(input).chain(streams())));
     }
 
     #[test]
