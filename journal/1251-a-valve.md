@@ -58,7 +58,7 @@ In one room, `surge`'s 3,000 a second gave cancels a p99 of 1.0 to 1.5 s, agains
 ## What stands in the way
 
 - The calm peak on real machines, with the patch's thresholds.
-- Three tests failed with it, and were not traced: `at_uneven_distances…` (258 ms against 240, also with the valve open), `a_session_that_signs_without_asking…` (34,500 of 39,900), and `a_member_says_that_it_is_overloaded…`. The tests of `surge` are at their limits, and were not run with the last constants.
+- Three tests failed with it, and were not traced: `at_uneven_distances…` (258 ms against 240, also with the valve open, and not run on its base alone), `a_session_that_signs_without_asking…` (34,500 of 39,900), and `a_member_says_that_it_is_overloaded…`. The tests of `surge` are at their limits, and were not run with the last constants.
 - It reorders `a_hitch_or_a_slow_spell…`, since quotes may now wait after a hitch, and replaces the tests of halved blocks.
 - `close_to_capacity_*` still fail. They lost 244 to 293 takers to a pause, restart or stall, against 386 to 624, and as many as before to a cut. Those processors are full with no fault: the median wait grows by about 100 ms each second. So no valve can make up for a stall there without refusing.
 - A refusal takes 0.5 to 1.9 s, and 3 s or more for an order that was signed as a surge began.
