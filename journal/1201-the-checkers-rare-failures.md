@@ -31,3 +31,7 @@ Seed 3 trades for 10 s, and kills all peers after about 3. On a slow machine the
 Some runs broke only limits of time: "pending at most 10 s", "every fill ends", "crossed books clear". In each the median wait was 0.96 to 1.95 s, where it is usually under 0.3, and the checker's own timer had stalled for much of the run. One that was traced had a book down for 21 s after an outage, since no question was answered within 2 s. No fill could have met its deadline then either.
 
 The cause was ours. Linux gives each session one share of the processors, whatever its priority, so eight networks in one session had as much as one compiler. With a session for each network, one of 48 runs failed so, with a median of 0.85 s. They came back when the machine had 450 runnable threads. They match the "crossed for 10 to 12 s" of [1030](1030-checking-the-one-book-from-outside.md), which was seen with 150 runnable threads.
+
+## Where it stands
+
+With all of the above in, 97 of 100 runs passed, about 20 each of seeds 1, 3, 4, 5 and 6, and so did 5 of each calm run. Those that failed broke only limits of time, while the machine had up to 900 runnable threads. That is too few runs to show a rate under 1 in 200: each earlier batch of about 50 had shown something new.
