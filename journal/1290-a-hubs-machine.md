@@ -65,5 +65,16 @@ A hub member's samples with a crew of two, at 10,000 actions a second on four as
 | All that follows a certificate | 6 |
 | Admission, ordering and the rest | 16 |
 
-With two cores, more threads only share the same cores. With eight, the crew takes most of the first two rows, which leaves the loop as long as the ledger. So moving the next three rows would gain nothing until the ledger is quicker, and they were not moved.
-That ledger took 6.5 µs for each of the network's actions, on busy cores and with 22% of fills. One thread of it would fill at about 150,000 a second.
+With two cores, more threads only share the same cores. With eight, the crew takes most of the first two rows, which leaves the loop about as long as the ledger. Nothing more was moved.
+
+**The aim of 400,000 offers and cancels a second in one room was missed by over six times.** These are 16 peers on one machine, each with a crew of six, and 4.5% of fills. Its host gave it about 13 of its 32 cores, so this is no measure of eight cores for each member.
+
+| Actions a second | Runs | A taker's p50 / p99, ms | Actions refused |
+|---|---|---|---|
+| 60,000 | The best of six | 258 / 466 | 3 |
+| 120,000 | One | 958 / 2,855 | 295,640 |
+| 200,000 | One | 1,019 / 3,211 | 355,407 |
+| 400,000 | One | 1,352 / 15,073 | 735,474 |
+
+In that best run a hub's loop took 9 µs for each of the network's actions, its ledger 4 and its crew 9. So with few fills **the loop is the first limit,** at about 110,000 a second, and the ledger the next, at 245,000. With so few peers, each also brokers a sixteenth of all actions, which overstates the loop.
+Emptying the loop could so give twice as much, and 400,000 needs a quicker ledger too.

@@ -4,8 +4,17 @@
 
 They took [4% off a hub](1100-forty-machines-on-the-standard-load.md) in one pair of runs on 40 machines, and were off because they cost [a fifth more memory](359-a-hot-members-memory.md). Most of that memory is quiet peers', which gain nothing: with all 88 peers on them, three runs took 11 to 17% more in all, and 21 to 46 MB more on the largest.
 
-So a peer now asks for them once it has had eight large commits in 2 s. The allocator already marks its memory for them, so a host needs no tuning unless it says `never`. Pages that were touched before stay small until the kernel joins them.
-In one room they once [lost three pairs of three](193-small-gains-each-by-itself.md), together with a reserve of memory that has since gone. That was not run again.
+So a member of a spread group now asks for them once it has had eight large commits in 2 s. The allocator already marks its memory for them, so a host needs no tuning unless it says `never`. Pages that were touched before stay small until the kernel joins them.
+
+In one room they once [lost three pairs of three](193-small-gains-each-by-itself.md), and we had blamed a reserve of memory that has since gone. They lost again, so they are never taken there, whatever the setting. These are 16 peers on one virtual machine, at 60,000 actions a second:
+
+| Three alternating pairs | Without | With |
+|---|---|---|
+| A hub member's cores | 1.246, 1.234, 1.176 | 1.200, 1.164, 1.193 |
+| A taker's p50 / p99, ms | 502 / 1,196; 356 / 653; 258 / 466 | 513 / 1,497; 566 / 1,829; 351 / 547 |
+| Actions refused | 814, 53, 3 | 4,211, 11,565, 9 |
+
+Between sites that one pair is still all the evidence.
 
 ## The allocator
 

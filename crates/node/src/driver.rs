@@ -335,7 +335,10 @@ impl Driver {
             Effect::Job(job) => ensure!(self.jobs.send(job).is_ok(), "a background job failed"),
             Effect::Execute(job) => {
                 ensure!(self.executor.send(job).is_ok(), "the ledger failed");
-                self.huge_pages.note_large_commit(Instant::now());
+                // In one room they saved as much processor time, but takers waited longer (journal 1291).
+                if self.peer.is_spread() {
+                    self.huge_pages.note_large_commit(Instant::now());
+                }
             }
             Effect::Halt(reason) => bail!("the peer halted: {reason}"),
         }
