@@ -17,6 +17,8 @@ use crate::network::{Conditions, Network, data_dir, disk};
 
 /// A rollback's copy is begun this long before the kill, which leaves it a second to finish.
 const COPY_AHEAD: Duration = Duration::from_secs(6);
+/// A slow host's peers freeze and run for this long in turn, as under a busy hypervisor.
+const SLICE: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
@@ -55,7 +57,7 @@ pub fn apply(plan: &Plan, start: Instant, network: &mut Network) -> anyhow::Resu
     let mut saboteur =
         Saboteur { network, peers, scratch, active: BTreeMap::new(), copies: BTreeMap::new() };
     for (at, number, step) in steps {
-        thread::sleep(at.saturating_duration_since(Instant::now()));
+        saboteur.wait_until(at)?;
         let fault = &faults[number].1;
         saboteur.step(step, number, fault).with_context(|| format!("cannot apply {fault:?}"))?;
     }
@@ -74,6 +76,31 @@ struct Saboteur<'a> {
 }
 
 impl<'a> Saboteur<'a> {
+    /// Meanwhile it takes half of their time from the peers of a slow host.
+    fn wait_until(&mut self, at: Instant) -> anyhow::Result<()> {
+        let slow = self.slow_peers();
+        while !slow.is_empty() && Instant::now() + 2 * SLICE < at {
+            for is_frozen in [true, false] {
+                for &peer in &slow {
+                    let mut wanted = conditions(self.active.values().copied(), peer, self.peers);
+                    wanted.paused |= is_frozen;
+                    self.network.impose(peer, wanted)?;
+                }
+                thread::sleep(SLICE);
+            }
+        }
+        thread::sleep(at.saturating_duration_since(Instant::now()));
+        Ok(())
+    }
+
+    fn slow_peers(&self) -> Vec<PeerId> {
+        let faults = self.active.values().filter(|fault| fault.kind == FaultKind::SlowHost);
+        let named = faults.flat_map(|fault| &fault.peers).map(|&peer| PeerId(peer as u16));
+        let named: Vec<_> = named.filter(|&peer| self.network.runs(peer)).collect();
+        let here = self.network.peers();
+        if named.is_empty() || here.len() == self.peers { named } else { here }
+    }
+
     fn step(&mut self, step: Step, number: usize, fault: &'a Fault) -> anyhow::Result<()> {
         let named = fault.peers.iter().map(|&peer| PeerId(peer as u16));
         let peers: Vec<PeerId> = named.filter(|&peer| self.network.runs(peer)).collect();
@@ -124,6 +151,7 @@ fn conditions<'a>(
             FaultKind::Pause => conditions.paused = true,
             FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => conditions.dead = true,
             FaultKind::SlowDisk => conditions.slow_disk = true,
+            FaultKind::SlowHost => {}
             FaultKind::Lie => conditions.lie = fault.how.map(lie),
             FaultKind::Partition => {
                 let others = (0..peers).filter(|other| !fault.peers.contains(other));
@@ -140,7 +168,7 @@ fn conditions<'a>(
 /// The spans of the trace, in microseconds, in which faults leave `group` without a quorum.
 pub fn outages(faults: &[(u64, Fault)], group: GroupId) -> Vec<Range<u64>> {
     let span = |(at_us, fault): &(u64, Fault)| *at_us..at_us + fault.for_ms * 1000;
-    let keeps_on = [FaultKind::Lie, FaultKind::SlowDisk];
+    let keeps_on = [FaultKind::Lie, FaultKind::SlowDisk, FaultKind::SlowHost];
     let silencing = || faults.iter().filter(|(_, fault)| !keeps_on.contains(&fault.kind));
     let is_out = |at_us: u64| {
         let active = silencing().filter(|fault| span(fault).contains(&at_us));

@@ -72,6 +72,7 @@ fn victims(spec: &Spec, setup: &Setup, big_traders: &[u32]) -> Vec<usize> {
             let hosted = |&peer: &usize| machine_of[peer] == machine_of[busiest];
             return (0..groups * GROUP_SIZE).filter(hosted).collect();
         }
+        Victims::HotMember => 0,
         Victims::HalfGroup => return (0..GROUP_SIZE / 2).collect(),
         Victims::Group => return (0..GROUP_SIZE).collect(),
         Victims::ThirdOfGroups => {
