@@ -60,7 +60,7 @@ fn numbers(Config { limits, http_limits, tuning, .. }: &Config) -> Vec<Bounded> 
         bounded!("tuning.ordering.pacing", tuning.ordering.pacing,
             round_gap in 0..=TENTH,
             rest_flush in 0..=SECOND,
-            tolerated_lateness | max_round_trip in 0..=10 * SECOND,
+            tolerated_lateness | tolerated_slowness | max_round_trip in 0..=10 * SECOND,
             slot_wait in 1_000..=SECOND,
             wave_rounds in 1..=1_000,
         ),

@@ -43,6 +43,12 @@ pub struct Counters {
     pub peers_shunned: u64,
     /// Times that it was shown handovers which contradict the known ones.
     pub rival_lineages: u64,
+    /// Times that this spare has taken over a member's route.
+    pub routes_taken_over: u64,
+    /// Times that this member has judged another, or itself, to be out. It was the slowest, or else late, silent
+    /// or lying.
+    pub warnings_for_slowness: u64,
+    pub warnings_for_faults: u64,
     pub frames: u64,
     pub bytes: u64,
 }

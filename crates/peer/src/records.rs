@@ -70,7 +70,9 @@ impl Peer {
                 self.shared.opened(&mut self.cx, self.member.replica.verifier(), &signed.request);
             }
         }
-        self.gateway.certified(&mut self.cx, &self.shared.routing, &source, &records);
+        if !self.member.replica.is_resting() {
+            self.gateway.certified(&mut self.cx, &self.shared.routing, &source, &records);
+        }
         let cache = std::mem::take(&mut self.member.cache);
         let shares = Shares::among(records.iter());
         for (index, record) in records.indexed() {

@@ -51,7 +51,7 @@ pub enum PeerMessage {
         group: GroupId,
         down: bool,
     },
-    /// The member's own group finds it faulty, or no longer does.
+    /// The member's own group does without it, so the spare serves its route, or no longer does (G9).
     Warning {
         member: PeerId,
         holds: bool,

@@ -17,7 +17,6 @@ use crate::admission::intake::{destination, ids};
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::routing::Routing;
-use crate::routing::table::RouteTable;
 use crate::sampling::Point;
 use crate::shared::Shared;
 use fetches::Fetches;
@@ -56,7 +55,7 @@ fn send_by(
     if let Input::Read(read) = &input
         && private::is_private(cx, &input)
     {
-        private::send_read(cx, shared, PeerId::new(group, seat), read);
+        private::send_read(cx, shared, shared.routing.health.server(group, seat), read);
     } else if next == cx.id {
         shared.admission.push(Asker::Peer(cx.id), input);
     } else {
@@ -178,6 +177,22 @@ impl Broker {
         }
     }
 
+    /// Sends again what went by `route` before the spare of `changed` took that over.
+    pub fn hand_over(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        changed: GroupId,
+        route: Seat,
+    ) {
+        for group in cx.genesis.clone().groups() {
+            if shared.routing.next_hop(group, route).group() == changed || group == changed {
+                let again = self.requests.take_off(cx.now.monotonic, group, |it| it == route);
+                self.send_again(cx, shared, again);
+            }
+        }
+    }
+
     /// Notes a record of `group` that has come from `from`.
     pub fn saw(
         &mut self,
@@ -204,9 +219,8 @@ impl Broker {
             } => (Answer::End, &mut self.stages.receipt),
             _ => (Answer::Receipt, &mut self.stages.receipt),
         };
-        let now = cx.now.monotonic;
-        let Some((sent, input)) =
-            self.requests.answered(now, &mut routing.table, &id, answer, from.seat())
+        let (now, by) = (cx.now.monotonic, routing.health.route_of(from));
+        let Some((sent, input)) = self.requests.answered(now, &mut routing.table, &id, answer, by)
         else {
             return;
         };
@@ -221,14 +235,15 @@ impl Broker {
     pub fn opened(
         &mut self,
         cx: &Context,
-        table: &mut RouteTable,
+        routing: &mut Routing,
         by: PeerId,
         signed: &SignedRequest,
     ) {
         if signed.request.within_limits()
             && [signed.request.group, cx.group()].contains(&by.group())
         {
-            self.requests.opened(cx.now.monotonic, table, &signed.ids()[0], by.seat());
+            let by = routing.health.route_of(by);
+            self.requests.opened(cx.now.monotonic, &mut routing.table, &signed.ids()[0], by);
         }
     }
 

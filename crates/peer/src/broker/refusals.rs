@@ -29,9 +29,10 @@ impl Broker {
     ) {
         let (now, Some(first)) = (cx.now.monotonic, ids.first()) else { return };
         let (group, clients) = (first.group, clients_of(shared, first));
+        let by = shared.routing.health.route_of(by);
         // One route's word is not enough, however often it is said, since it may be behind or lying.
         match self.requests.route(first) {
-            Some(seat) if seat != by.seat() => return,
+            Some(seat) if seat != by => return,
             None if reason == Reason::Overloaded => return,
             _ => {}
         }
@@ -49,13 +50,12 @@ impl Broker {
             again.filter(|(it, _)| is_denial || is_load || verifier.all_valid([it]))
         {
             // The route stays if any stranger could draw this refusal, or if it still serves others.
-            let stays =
-                is_denial || is_load && shared.routing.table.is_answering(now, group, by.seat());
-            if !stays && shared.routing.seat(now, group) == by.seat() {
-                shared.routing.table.fail(now, group, by.seat());
+            let stays = is_denial || is_load && shared.routing.table.is_answering(now, group, by);
+            if !stays && shared.routing.seat(now, group) == by {
+                shared.routing.table.fail(now, group, by);
             }
             return match is_denial || is_load {
-                true => self.send_round(cx, shared, (by.seat(), first), again),
+                true => self.send_round(cx, shared, (by, first), again),
                 false => self.send_again(cx, shared, vec![again]),
             };
         }

@@ -242,9 +242,7 @@ impl Requests {
                     self.outstanding.remove(&front);
                     continue;
                 }
-                if routing.table.time_out(now, group, by) >= 2 {
-                    routing.health.ignore_warnings(now, group);
-                }
+                routing.table.time_out(now, group, by);
                 again.extend(self.take_off(now, group, |seat| seat == by));
             }
         }
@@ -271,7 +269,7 @@ impl Requests {
     }
 
     /// Gives the inputs whose route has `failed`, to be sent again, and moves them to the back.
-    fn take_off(
+    pub fn take_off(
         &mut self,
         now: Micros,
         group: GroupId,
@@ -473,15 +471,18 @@ mod tests {
     #[test]
     fn a_false_warning_cannot_keep_the_sound_route_closed() {
         let mut bench = Bench::warm();
-        let sound = PeerId::new(FAR, Seat(0));
-        bench.routing.health.set_warning(0, sound, true);
+        let (sound, spare) = (PeerId::new(FAR, Seat(0)), PeerId::new(FAR, Seat(3)));
+        bench.routing.health.set_warning(0, Seat(1), sound, true);
         let id = bench.send(100_000, 1);
         for (now, seat) in [(200_000, Seat(2)), (400_000, sound.seat())] {
             assert_eq!(bench.resent(now), 1);
-            bench.routing.health.set_warning(now, sound, true);
+            bench.routing.health.set_warning(now, Seat(1), sound, true);
             assert_eq!(bench.routing.seat(now, FAR), seat);
             bench.requests.went_by(&id, seat);
         }
+        assert_eq!(bench.routing.next_hop(FAR, sound.seat()), sound);
+        bench.routing.health.set_warning(400_000, Seat(2), sound, true);
+        assert_eq!(bench.routing.next_hop(FAR, sound.seat()), spare, "two are believed");
     }
 
     #[test]

@@ -59,6 +59,11 @@ impl Seals {
         known.is_some_and(|known| known.as_ref().is_none_or(|(.., its)| *its < rules))
     }
 
+    /// Whether `group` is known to run the format before.
+    pub fn is_old(&self, group: GroupId) -> bool {
+        matches!(self.known.get(group.index()), Some(Some((.., rules))) if *rules != Rules::NEWEST)
+    }
+
     /// Keeps locks that their group's present members have signed.
     pub fn learn(&mut self, signed: SignedLocks, rules: Rules) {
         let group = signed.locks.group;

@@ -56,7 +56,7 @@ impl Feeds {
                 Self::ask_upstream(cx, routing, group, topics, Priority::Now);
             }
             Asker::Peer(_) if !ours(group) => {
-                let member = PeerId::new(group, cx.id.seat());
+                let member = routing.health.counterpart(cx.id, group);
                 let priority = if new.is_empty() { Priority::Idle } else { Priority::Now };
                 cx.send(member, priority, &PeerMessage::Subscribe(topics));
             }
@@ -114,8 +114,14 @@ impl Feeds {
     }
 
     /// Handles the news that `group`'s records flow to `from`.
-    pub fn subscribed(&mut self, cx: &mut Context, from: PeerId, group: GroupId) {
-        if self.unconfirmed.get(&group) == Some(&from.seat()) {
+    pub fn subscribed(
+        &mut self,
+        cx: &mut Context,
+        routing: &Routing,
+        from: PeerId,
+        group: GroupId,
+    ) {
+        if self.unconfirmed.get(&group) == Some(&routing.health.route_of(from)) {
             self.unconfirmed.remove(&group);
         }
         if from.group() == group && group != cx.group() {

@@ -11,7 +11,7 @@ use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
 use crate::outbox::links::Priority;
 use crate::routing::Routing;
-use crate::routing::pairing::{route_after, usual_seat};
+use crate::routing::pairing::{SPARE, route_after, usual_seat};
 use crate::shared::Shared;
 use crate::wire::PeerMessage;
 use harbourline_types::{
@@ -62,7 +62,7 @@ impl Gateway {
         urgent: bool,
     ) {
         shared.watch(cx.now.monotonic, Asker::Peer(broker), &input);
-        shared.forward(cx, PeerId::new(group, cx.id.seat()), input, urgent);
+        shared.forward(cx, shared.routing.health.counterpart(cx.id, group), input, urgent);
     }
 
     /// Passes a `refusal` by another group's member back to the brokers that wait for `first`.
@@ -97,12 +97,20 @@ impl Gateway {
         extract: &Extract,
     ) {
         let (now, from) = (cx.now.monotonic, extract.header.header.group);
-        self.streams.ordered(now, from, author, acknowledged(extract, cx.group()));
+        // A word's author is of the other group.
+        let out = routing.health.out(cx.group()).or(routing.health.out(from));
+        let author = out.filter(|_| author == SPARE).unwrap_or(author);
+        self.streams.ordered(
+            now,
+            (from, author),
+            acknowledged(extract, cx.group()),
+            &routing.health,
+        );
         // A claim comes by the second route too, so that alone says nothing of the first.
         if self.streams.was_passed_over(now, from, author, &routing.health)
             && self.heard.get(&from).is_none_or(|last| *last < extract.header.header.height)
         {
-            routing.detector.suspect(now, PeerId::new(from, cx.id.seat()));
+            routing.detector.suspect(now, routing.health.counterpart(cx.id, from));
         }
     }
 
@@ -116,17 +124,20 @@ impl Gateway {
     ) {
         let now = cx.now.monotonic;
         let are_founders = [cx.group(), to].iter().all(|it| cx.genesis.is_founder(*it));
+        let out = routing.health.out(cx.group());
         if !member.has_news(now)
+            || out == Some(cx.id.seat())
             || !are_founders
             || self.streams.is_late(now, to, member.replica.span())
         {
             return;
         }
         let seat = routing.seat_for_words(now, to);
-        // A member that has lost its slot is too late with its word, as a rule.
+        // A member that has lost its slot is too late with its word, as a rule, even before it is out.
         let (pair, usual) = ((cx.group(), to), usual_seat(cx.group(), to));
-        let stands_in =
-            member.replica.demoted() == Some(usual) && route_after(pair, usual, 1) == cx.id.seat();
+        let stands_in = out.is_none()
+            && member.replica.demoted() == Some(usual)
+            && route_after(pair, usual, 1) == cx.id.seat();
         let brings_records = (stands_in || self.streams.carries(now, to, &routing.health))
             && word.bytes() <= MAX_WORD_BYTES;
         word.body.take_if(|_| !brings_records);
@@ -151,15 +162,11 @@ impl Gateway {
 
     /// Handles the news that `counterpart` has become the backup sender of its group's stream.
     pub fn backing_up(&mut self, cx: &mut Context, routing: &Routing, counterpart: PeerId) {
-        if routing.depends_on(counterpart) && !cx.is_mate(counterpart) {
-            self.streams.follow(
-                cx.now.monotonic,
-                counterpart,
-                &routing.health,
-                &mut cx.outbox.links,
-            );
-        } else {
+        let (now, health) = (cx.now.monotonic, &routing.health);
+        if cx.is_mate(counterpart) {
             cx.counters.malformed += 1;
+        } else if counterpart == health.counterpart(cx.id, counterpart.group()) {
+            self.streams.follow(now, counterpart, health, &mut cx.outbox.links);
         }
     }
 }

@@ -7,7 +7,7 @@
 use crate::outbox::bundle::Source;
 use crate::outbox::links::{Links, Priority};
 use crate::priority::{is_rescue, on_a_fills_path};
-use crate::routing::pairing::{ROUTES, route_after, usual_seat};
+use crate::routing::pairing::{ROUTES, SPARE, route_after, usual_seat};
 use crate::routing::route_health::RouteHealth;
 use crate::wire::PeerMessage;
 use harbourline_flow::Due;
@@ -111,9 +111,13 @@ impl StreamSender {
         self.least_wait = least_wait;
     }
 
-    /// The seats whose turn toward `group` comes before this member's.
-    fn ahead(&self, group: GroupId) -> impl Iterator<Item = Seat> + use<> {
-        let (first, mine) = (usual_seat(self.me.group(), group), self.me.seat());
+    fn has_route(&self, health: &RouteHealth) -> bool {
+        health.route_of(self.me) != SPARE
+    }
+
+    /// The routes whose turn toward `group` comes before this member's.
+    fn ahead(&self, group: GroupId, health: &RouteHealth) -> impl Iterator<Item = Seat> + use<> {
+        let (first, mine) = (usual_seat(self.me.group(), group), health.route_of(self.me));
         let pair = (self.me.group(), group);
         (0..ROUTES).map(move |step| route_after(pair, first, step)).take_while(move |s| *s != mine)
     }
@@ -121,23 +125,24 @@ impl StreamSender {
     /// How many open routes to `group` come before this member's. A closed one comes last.
     fn turn(&self, now: Micros, group: GroupId, health: &RouteHealth) -> u64 {
         let closed = health.closed(now, group);
-        if closed[self.me.seat().index()] {
+        if closed[health.route_of(self.me).index()] {
             return closed[..ROUTES].iter().filter(|closed| !**closed).count() as u64;
         }
-        self.ahead(group).filter(|seat| !closed[seat.index()]).count() as u64
+        self.ahead(group, health).filter(|seat| !closed[seat.index()]).count() as u64
     }
 
     /// Whether this member is to send to `group` at once. A detour may end at the other faulty member,
     /// so both carry the stream.
     fn is_on_duty(&self, now: Micros, group: GroupId, health: &RouteHealth) -> bool {
         let (usual, closed) = (usual_seat(self.me.group(), group), health.closed(now, group));
-        !closed[self.me.seat().index()] && (usual == self.me.seat() || closed[usual.index()])
+        let mine = health.route_of(self.me);
+        !closed[mine.index()] && (usual == mine || closed[usual.index()])
     }
 
     /// Whether this member is the one to send its group's records to `group`.
     pub fn carries(&self, now: Micros, group: GroupId, health: &RouteHealth) -> bool {
         let stands_in = self.streams.get(&group).is_some_and(|it| it.duty_until.is_some());
-        self.me.seat().index() < ROUTES && (stands_in || self.is_on_duty(now, group, health))
+        self.has_route(health) && (stands_in || self.is_on_duty(now, group, health))
     }
 
     /// Whether `group` is so far behind that a word would only add to its work (R7).
@@ -159,8 +164,8 @@ impl StreamSender {
         author: Seat,
         health: &RouteHealth,
     ) -> bool {
-        let mine = self.me.seat();
-        author != mine && mine.index() < ROUTES && self.turn(now, from, health) == 0
+        let mine = health.route_of(self.me);
+        author != mine && mine != SPARE && self.turn(now, from, health) == 0
     }
 
     /// Has the next tick look at every stream, since routes have closed or opened.
@@ -177,9 +182,6 @@ impl StreamSender {
         health: &RouteHealth,
         links: &mut Links,
     ) {
-        if self.me.seat().index() >= ROUTES {
-            return;
-        }
         let mut segments = BTreeMap::<GroupId, Segment>::new();
         for (index, envelope) in envelopes {
             let segment = segments.entry(envelope.to).or_insert_with(|| Segment {
@@ -210,8 +212,10 @@ impl StreamSender {
         }
         for (to, mut segment) in segments {
             let carries = self.carries(now, to, health);
+            let (has_route, counterpart) =
+                (self.has_route(health), health.counterpart(self.me, to));
             let is_backed = segment.has_claim || (self.is_spread && segment.expects_reply);
-            let backs_claim = is_backed && self.turn(now, to, health) == 1;
+            let backs_claim = has_route && is_backed && self.turn(now, to, health) == 1;
             let stream = self.streams.entry(to).or_default();
             let is_calm = stream.duty_until.is_none() && !health.closed(now, to).contains(&true);
             if is_calm && !segment.is_rescue && stream.worded >= source.header().height {
@@ -219,10 +223,10 @@ impl StreamSender {
             }
             if backs_claim {
                 // A claim waits for all that is before it in the stream.
-                stream.send_unsent(now, PeerId::new(to, self.me.seat()), links);
+                stream.send_unsent(now, counterpart, links);
             }
-            if carries || backs_claim || segment.is_rescue {
-                segment.send(now, PeerId::new(to, self.me.seat()), links);
+            if carries || backs_claim || has_route && segment.is_rescue {
+                segment.send(now, counterpart, links);
             }
             if segment.last_sequence > 0 {
                 stream.unacknowledged.push_back(segment);
@@ -241,17 +245,23 @@ impl StreamSender {
         health: &RouteHealth,
         links: &mut Links,
     ) {
-        let is_first = self.turn(now, counterpart.group(), health) == 0;
+        let stands_by = self.has_route(health) && self.turn(now, counterpart.group(), health) > 0;
         let stream = self.streams.entry(counterpart.group()).or_default();
-        if !is_first && stream.duty_until.is_none() {
+        if stands_by && stream.duty_until.is_none() {
             stream.back_up(now, counterpart, links);
         }
     }
 
     /// Notes that `author` has ordered an extract from `from`, and that our ledger now knows our
     /// own stream to be acknowledged up to `acked`.
-    pub fn ordered(&mut self, now: Micros, from: GroupId, author: Seat, acked: u64) {
-        let earlier_seat_works = self.ahead(from).any(|seat| seat == author);
+    pub fn ordered(
+        &mut self,
+        now: Micros,
+        (from, author): (GroupId, Seat),
+        acked: u64,
+        health: &RouteHealth,
+    ) {
+        let earlier_seat_works = self.ahead(from, health).any(|seat| seat == author);
         let stream = self.streams.entry(from).or_default();
         while let Some(segment) = stream.unacknowledged.pop_front_if(|p| p.last_sequence <= acked) {
             stream.progressed = now;
@@ -275,13 +285,18 @@ impl StreamSender {
         if !self.due.take(now) {
             return;
         }
-        let groups: Vec<_> = self.streams.keys().copied().collect();
+        let (groups, has_route) =
+            (Vec::from_iter(self.streams.keys().copied()), self.has_route(health));
         for to in groups {
             let (turn, is_on_duty) = (self.turn(now, to, health), self.is_on_duty(now, to, health));
             let stream = self.streams.get_mut(&to).expect("listed above");
             while stream.unacknowledged.pop_front_if(|p| p.certified + KEEP_FOR < now).is_some() {}
+            if !has_route {
+                continue;
+            }
+            let counterpart = health.counterpart(self.me, to);
             if is_on_duty {
-                stream.send_unsent(now, PeerId::new(to, self.me.seat()), links);
+                stream.send_unsent(now, counterpart, links);
             }
             let wait = stream.estimator.wait(&self.overall, self.least_wait);
             let wait = wait.unwrap_or(FIRST_TURN).min(LONGEST_TURN);
@@ -292,7 +307,6 @@ impl StreamSender {
                 .min();
             match deadline {
                 Some(deadline) if deadline <= now => {
-                    let counterpart = PeerId::new(to, self.me.seat());
                     stream.back_up(now, counterpart, links);
                     links.send(now, counterpart, Priority::Now, &PeerMessage::BackingUp);
                     self.backups += 1;
@@ -304,8 +318,8 @@ impl StreamSender {
     }
 
     /// Sends again what a broken connection to `peer` may have lost.
-    pub fn link_up(&mut self, now: Micros, peer: PeerId, links: &mut Links) {
-        if peer.seat() == self.me.seat()
+    pub fn link_up(&mut self, now: Micros, peer: PeerId, health: &RouteHealth, links: &mut Links) {
+        if peer == health.counterpart(self.me, peer.group())
             && let Some(stream) = self.streams.get_mut(&peer.group())
         {
             let sent = stream.unacknowledged.iter_mut().filter(|segment| segment.sent);

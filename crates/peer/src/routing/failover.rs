@@ -1,7 +1,7 @@
 //! Finds who has stopped or lied, and closes the routes through them.
 
 use super::failure_detector::Verdict;
-use super::pairing::ROUTES;
+use super::pairing::{ROUTES, SPARE};
 use super::scale::Scale;
 use super::{Attendance, Routing};
 use crate::context::Context;
@@ -27,11 +27,15 @@ impl Routing {
 
     /// Whether a route of this peer's has `peer` as its next hop.
     pub fn depends_on(&self, peer: PeerId) -> bool {
-        peer != self.me
-            && peer.seat().index() < ROUTES
-            && (peer.group() == self.me.group()
-                || peer.seat() == self.me.seat()
-                || self.table.is_direct(peer))
+        let route = self.health.route_of(peer);
+        match peer.group() == self.me.group() {
+            true => peer != self.me && self.health.own_route(peer) != SPARE,
+            false => {
+                route != SPARE
+                    && (route == self.health.own_route(self.me)
+                        || self.table.is_direct(peer.group(), route))
+            }
+        }
     }
 
     /// Tells a mate, which may have missed it, which of this gateway's counterparts are down.
@@ -42,6 +46,7 @@ impl Routing {
                 cx.send(peer, Priority::Now, &PeerMessage::Counterpart { group, down: true });
             }
         }
+        self.warn_again(cx, peer);
         if self.depends_on(peer) || self.is_spread {
             self.detector.link_up(cx.now.monotonic, peer);
         }
@@ -71,7 +76,8 @@ impl Routing {
             if let Some(at) = attendance.last_caught.filter(|_| member != self.me) {
                 self.health.disgrace(member, at + BAN);
             }
-            if seat.index() >= ROUTES {
+            if self.health.own_route(member) == SPARE {
+                self.health.set_silent(seat, false);
                 continue;
             }
             if attendance.is_silent {
@@ -105,7 +111,10 @@ impl Routing {
             }
             let (group, down) = (peer.group(), verdict == Verdict::Down);
             let priority = if self.mark(now, peer, down) { Priority::Now } else { Priority::Idle };
-            if peer.seat() == self.me.seat() {
+            if peer.seat() == self.health.own_route(self.me)
+                && peer.seat() != SPARE
+                && !cx.is_mate(peer)
+            {
                 cx.tell_group(priority, &PeerMessage::Counterpart { group, down });
             }
         }
@@ -123,10 +132,13 @@ impl Routing {
             cx.counters.malformed += 1;
             return;
         }
-        self.mark(cx.now.monotonic, PeerId::new(group, by.seat()), down);
+        let route = self.health.own_route(by);
+        if route != SPARE {
+            self.mark(cx.now.monotonic, PeerId::new(group, route), down);
+        }
     }
 
-    pub(super) fn alert(&mut self, now: Micros) {
+    fn alert(&mut self, now: Micros) {
         let me = self.me;
         let regulars = Seat::ALL.into_iter().take(ROUTES).map(|seat| PeerId::new(me.group(), seat));
         self.detector.alert(now, regulars.filter(|mate| *mate != me));

@@ -16,7 +16,7 @@ pub mod watches;
 
 use failure_detector::FailureDetector;
 use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};
-use pairing::ROUTES;
+use pairing::{ROUTES, SPARE};
 use route_health::RouteHealth;
 use scale::Scale;
 use table::RouteTable;
@@ -28,6 +28,9 @@ const NEAR: Micros = 10_000;
 /// What the replica knows of another member.
 #[derive(Clone, Copy, Default)]
 pub struct Attendance {
+    pub has_slot: bool,
+    /// Whether it has lately said that it is much slower than the others.
+    pub is_slowest: bool,
     /// Whether it is late or absent.
     pub is_silent: bool,
     pub last_heard: Option<Micros>,
@@ -47,10 +50,11 @@ pub struct Routing {
     is_spread: bool,
     scale: Scale,
     members: [Attendance; SEATS],
-    /// The member that other groups were last warned of, and when.
-    warned: Option<(Seat, Micros)>,
+    warner: warnings::Warner,
     /// The groups in which a member has lately failed or come back.
     changed: Vec<GroupId>,
+    /// The routes that spares have lately taken over.
+    moved: Vec<(GroupId, Seat)>,
 }
 
 impl Routing {
@@ -67,8 +71,9 @@ impl Routing {
             beside: Seat::wrapping(me.seat().index() % ROUTES),
             is_spread: false,
             scale: Scale::FULL,
-            members: Default::default(),
-            warned: None,
+            members: [Attendance { has_slot: true, ..Attendance::default() }; SEATS],
+            warner: Default::default(),
+            moved: Vec::new(),
             changed: Vec::new(),
         }
     }
@@ -81,10 +86,16 @@ impl Routing {
 
     /// The route to use for `group`. Sharing one saves packets, but between sites costs long hops.
     pub fn seat(&mut self, now: Micros, group: GroupId) -> Seat {
-        let routes = Seat::ALL.map(|seat| seat.index() < ROUTES);
-        let nearest = self.is_spread.then(|| match group == self.me.group() {
+        let (health, me) = (&self.health, self.me);
+        let has_changed_places = health.route_of(me) != me.seat();
+        let nearest = self.is_spread.then(|| match group == me.group() && !has_changed_places {
             true => self.beside,
-            false => self.nearest.seat(now, PeerId::new(group, self.beside), routes),
+            false => {
+                let members = Seat::ALL.map(|seat| PeerId::new(group, seat));
+                let usable = members.map(|it| it != me && health.route_of(it) != SPARE);
+                let seat = self.nearest.seat(now, health.server(group, self.beside), usable);
+                health.route_of(PeerId::new(group, seat))
+            }
         });
         self.table.prefer(group, nearest, nearest.is_some_and(|seat| seat != self.beside));
         self.table.seat(now, group, &self.health)
@@ -92,15 +103,16 @@ impl Routing {
 
     /// Where to send what is bound for `group` by the route `seat`.
     pub fn next_hop(&self, group: GroupId, seat: Seat) -> PeerId {
-        let member = PeerId::new(group, seat);
-        if self.table.is_direct(member) { member } else { pairing::next_hop(self.me, group, seat) }
+        let is_direct = self.table.is_direct(group, seat) || seat == self.health.own_route(self.me);
+        self.health.server(if is_direct { group } else { self.me.group() }, seat)
     }
 
-    /// The nearest working member of `group` (R7). The spare works only while another has failed.
+    /// The nearest working member of `group` (R7). The one with no route works only while another has failed.
     pub fn seat_for_words(&mut self, now: Micros, group: GroupId) -> Seat {
-        let mut works = Seat::ALL.map(|it| !self.health.has_failed(now, PeerId::new(group, it)));
-        works[ROUTES] &= works.contains(&false);
-        self.nearest.seat(now, PeerId::new(group, self.beside), works)
+        let (health, idle) = (&self.health, self.health.server(group, SPARE).seat().index());
+        let mut works = Seat::ALL.map(|it| !health.has_failed(now, PeerId::new(group, it)));
+        works[idle] &= (0..SEATS).any(|seat| seat != idle && !works[seat]);
+        self.nearest.seat(now, health.server(group, self.beside), works)
     }
 
     /// The round trip to `group` without its queueing, which is 0 until the pings that this asks for are back.
@@ -114,5 +126,10 @@ impl Routing {
     /// The groups whose members' health has changed since this was last asked.
     pub fn take_changes(&mut self) -> Vec<GroupId> {
         std::mem::take(&mut self.changed)
+    }
+
+    /// The routes that spares have taken over since this was last asked, each with the spare's group.
+    pub fn take_moves(&mut self) -> Vec<(GroupId, Seat)> {
+        std::mem::take(&mut self.moved)
     }
 }

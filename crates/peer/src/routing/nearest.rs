@@ -22,6 +22,8 @@ struct Distances {
     gap: Micros,
     /// Whether the last pings went to all four.
     is_searching: bool,
+    /// The member that was the usual one then.
+    usual: Option<Seat>,
 }
 
 #[derive(Default)]
@@ -36,6 +38,9 @@ impl Nearest {
     /// The member to send to, of those that are `usable`. That is `usual`, unless another is much nearer.
     pub fn seat(&mut self, now: Micros, usual: PeerId, usable: [bool; SEATS]) -> Seat {
         let (known, own) = (self.groups.entry(usual.group()).or_default(), usual.seat());
+        if known.usual.replace(own).is_some_and(|before| before != own) {
+            known.gap = 0;
+        }
         // Each ping may cost a busy member a handshake.
         let must_search =
             !usable[own.index()] || known.round_trip(own).is_some_and(|it| it > self.near);

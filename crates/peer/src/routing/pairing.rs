@@ -8,6 +8,7 @@ use harbourline_types::{Genesis, GroupId, PeerId, SEATS, Seat};
 
 /// The seats that serve as routes. The last seat of each group rests.
 pub const ROUTES: usize = SEATS - 1;
+pub const SPARE: Seat = Seat(ROUTES as u8);
 
 /// Whether `me` passes on `group`'s books and accounts from its own commits. The spare's are late
 /// (G7), so it takes even its own group's by a route, as it sends its requests.

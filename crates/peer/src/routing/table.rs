@@ -1,6 +1,6 @@
 //! The one table of routes: this peer's way to each group, and how well each way has answered (G4).
 
-use super::pairing::{ROUTES, route_after, usual_seat};
+use super::pairing::{ROUTES, SPARE, route_after, usual_seat};
 use super::route_health::RouteHealth;
 use harbourline_flow::{RateLimiter, TimeoutEstimator};
 use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};
@@ -79,9 +79,8 @@ impl RouteTable {
         route.is_direct = is_direct;
     }
 
-    pub fn is_direct(&self, member: PeerId) -> bool {
-        let route = self.routes.get(member.group().index());
-        route.is_some_and(|route| route.is_direct && route.usual == member.seat())
+    pub fn is_direct(&self, group: GroupId, seat: Seat) -> bool {
+        self.routes.get(group.index()).is_some_and(|route| route.is_direct && route.usual == seat)
     }
 
     /// The median time that answers take, counted as fills.
@@ -98,7 +97,10 @@ impl RouteTable {
         let mut closed = health.closed(now, group);
         let route = &mut self.routes[group.index()];
         closed[route.usual.index()] &=
-            !route.is_direct || health.has_failed(now, PeerId::new(group, route.usual));
+            !route.is_direct || health.has_failed(now, health.server(group, route.usual));
+        // The spare's own clients' streams never come from its own commits.
+        closed[health.route_of(self.me).index()] |=
+            self.me.seat() == SPARE && group == self.me.group();
         if now > route.moved + SHUN_FOR {
             route.seat = route.usual;
         }
@@ -183,10 +185,9 @@ impl RouteTable {
         self.routes[group.index()].proven[by.index()] > sent
     }
 
-    /// Moves on from a route that has fallen silent. Gives how many have, since the last answer.
-    pub fn time_out(&mut self, now: Micros, group: GroupId, failed: Seat) -> u32 {
+    /// Moves on from a route that has fallen silent.
+    pub fn time_out(&mut self, now: Micros, group: GroupId, failed: Seat) {
         self.fail(now, group, failed);
         self.routes[group.index()].failures += 1;
-        self.routes[group.index()].failures
     }
 }

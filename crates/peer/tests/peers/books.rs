@@ -82,3 +82,34 @@ fn a_stream_through_the_resting_spare_is_as_prompt_as_any() {
     rest(&mut net, 0, Side::Sell, 20, 5);
     assert!(net.run_until(500, |net| deltas(net, sessions[1]).len() == 11));
 }
+
+#[test]
+fn g9_the_spare_serves_the_feeds_and_orders_of_a_member_that_is_out() {
+    let spare = PeerId::new(BASE, harbourline_types::Seat(3));
+    let mut net = network();
+    let sessions = [BROKER, spare].map(|broker| follow(&mut net, broker));
+    net.run(100);
+    net.silent.insert(MEMBER);
+    for price in 11..14 {
+        rest(&mut net, 0, Side::Sell, price, 5);
+        net.run(1_500);
+    }
+    // By then a broker has come back from any detour.
+    net.run(61_000);
+    assert_eq!(counter(&net, spare, "routes_taken_over"), 1);
+    // The broker's group now hears from nobody else.
+    net.tap = Box::new(move |wire, frame| match wire {
+        harbourline_fuzz::Wire::Peers { from, to }
+            if from.group() == BASE && from != spare && to.group() == BROKER.group() =>
+        {
+            Vec::new()
+        }
+        _ => vec![frame],
+    });
+    let (resent, before) =
+        (counter(&net, BROKER, "resent"), sessions.map(|it| deltas(&net, it).len()));
+    rest(&mut net, 0, Side::Sell, 20, 5);
+    net.run(300);
+    assert_eq!(sessions.map(|it| deltas(&net, it).len()), before.map(|it| it + 1));
+    assert_eq!(counter(&net, BROKER, "resent"), resent);
+}

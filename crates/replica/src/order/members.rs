@@ -92,6 +92,7 @@ impl Order {
             member.least_lead = Some(least);
             member.last_stamp = (broadcast.sent_at, now);
             member.stamp = Some(member.last_stamp);
+            self.slowness.hear(from, broadcast.delay, now);
             broadcast.echo.into_iter().for_each(|sent_at| self.time_round_trip(cx, from, sent_at));
         }
     }
@@ -121,6 +122,7 @@ impl Order {
     pub(super) fn send_to(&mut self, cx: &mut Context, to: usize, broadcast: Broadcast) {
         let (now, stamp) = (cx.now.monotonic, self.members[to].stamp.take());
         let echo = stamp.map(|(sent_at, arrived)| sent_at.saturating_add(now - arrived));
-        cx.send(to, Body::Broadcast(Broadcast { sent_at: now, echo, ..broadcast }));
+        let delay = self.own_delay(cx);
+        cx.send(to, Body::Broadcast(Broadcast { sent_at: now, echo, delay, ..broadcast }));
     }
 }

@@ -22,6 +22,7 @@ mod roles;
 mod round_trips;
 mod share;
 mod signing;
+mod slowness;
 mod spare;
 mod standby;
 mod supply;
@@ -120,6 +121,7 @@ pub struct Order {
 
     members: [Remote; SEATS],
     timing: Timing,
+    pub slowness: slowness::Slowness,
     rest: Rest,
     evidence: Vec<Evidence>,
 }
@@ -176,6 +178,7 @@ impl Order {
             history_height,
             has_upgraded: false,
             standby: Default::default(),
+            slowness: Default::default(),
             returning: true,
             position,
             committee,

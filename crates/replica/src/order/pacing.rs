@@ -32,6 +32,8 @@ pub struct Pacing {
     /// A member whose blocks come later than this after the third, on average and on top of the
     /// round trip, loses its slot.
     pub tolerated_lateness: u64,
+    /// A member that adds this much more to a commit than the other two, beyond a half, loses its slot.
+    pub tolerated_slowness: u64,
     /// The most that the measured round trip adds to `slot_wait`.
     pub max_round_trip: u64,
     /// How often seat 3 fetches the news while it rests. With 0, all four members always work.
@@ -48,6 +50,7 @@ impl Default for Pacing {
             slot_wait: 25_000,
             rest_flush: 150_000,
             tolerated_lateness: 4_000,
+            tolerated_slowness: 30_000,
             max_round_trip: 300_000,
         }
     }

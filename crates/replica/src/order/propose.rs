@@ -311,6 +311,7 @@ impl Order {
     pub fn on_synced(&mut self, cx: &mut Context) {
         let Some(block) = self.unsynced.take() else { return };
         cx.stages.sync.record(block.seen_at, cx.now.monotonic);
+        self.slowness.sent(cx.now.monotonic - block.seen_at);
         self.signing.synced(block.head().at());
         self.release(cx, block);
     }

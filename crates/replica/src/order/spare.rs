@@ -79,6 +79,7 @@ impl Order {
 
     fn doubts_a_regular(&self, cx: &Context) -> bool {
         self.epoch.attendance.accused().without(SPARE).without(cx.me.index()) != Seats::NONE
+            || self.slowness.slowest().is_some()
     }
 
     pub(super) fn has_called_spare(&self, cx: &Context) -> bool {
@@ -107,7 +108,8 @@ impl Order {
 
     /// The complaints for a block. One against the spare is what leaves it without a slot.
     pub(super) fn complaints(&self, cx: &Context) -> Seats {
-        let accused = self.epoch.attendance.accused();
+        let accused: Seats =
+            self.epoch.attendance.accused().iter().chain(self.slowness.slowest()).collect();
         let complaints = if cx.is_thrifty() && !self.doubts_a_regular(cx) {
             accused.with(SPARE)
         } else {
@@ -245,7 +247,7 @@ impl Order {
             cx.fetcher.hurry(self.rest.polled);
             cx.fetcher.want(self.rest.polled, now);
         } else if let Some((block, since)) = self.rest.held.take() {
-            let missed = self.few_blocks_since(cx, since).unwrap_or_default();
+            let missed = self.blocks_since(cx, since);
             let missed: Vec<_> = missed.into_iter().filter(|other| *other != block).collect();
             self.members[SPARE].outbox.splice(..0, missed.into_iter().chain([block]));
         }
@@ -254,17 +256,18 @@ impl Order {
         }
     }
 
-    /// The blocks that have come since about `time`, unless they are too many to send unasked.
-    fn few_blocks_since(&self, cx: &Context, time: Micros) -> Option<Vec<Bytes>> {
+    /// The blocks that have come since about `time`. If they are too many, it gives only its own, which the spare
+    /// would otherwise take it to have withheld.
+    fn blocks_since(&self, cx: &Context, time: Micros) -> Vec<Bytes> {
         let dag = &self.epoch.dag;
-        let first = dag
-            .since(0)
-            .rev()
-            .take_while(|block| block.seen_at + self.slot_wait(cx) >= time)
-            .last()?;
+        let recent = dag.since(0).rev().take_while(|it| it.seen_at + self.slot_wait(cx) >= time);
+        let Some(first) = recent.last() else { return Vec::new() };
         let heard = || dag.since(first.id().round).filter(|block| !self.is_unacknowledged(block));
-        let blocks = || heard().map(|block| &block.bytes);
-        (blocks().map(Bytes::len).sum::<usize>() <= UNASKED).then(|| blocks().cloned().collect())
+        let are_few = heard().map(|block| block.bytes.len()).sum::<usize>() <= UNASKED;
+        let is_held = |block: &Block| {
+            block.head().author == cx.me && block.seen_at + self.slot_wait(cx) >= time
+        };
+        heard().filter(|block| are_few || is_held(block)).map(|block| block.bytes.clone()).collect()
     }
 
     /// Whether this member must not make a block now, because it rests or has only just woken.

@@ -11,6 +11,7 @@ use harbourline_types::{
     Bytes, Extract, GroupId, Header, Input, Micros, PeerId, QUORUM, Seat, SignedHeader, Word,
 };
 
+use super::spare::SPARE;
 use super::{Order, Round, Seats};
 use crate::Urgency;
 use crate::block::EpochRound;
@@ -25,6 +26,8 @@ const LONGEST_WAIT: u64 = 4;
 /// Words that come too late cost a certificate that waits two rounds. So none waits until its group's words
 /// have all been in time for this long.
 const DOUBT: Micros = 10_000_000;
+/// For this long after a member of this group has lost its slot, words may still go to it.
+const UNSETTLED: Micros = 1_500_000;
 
 /// The header and the indices of an extract.
 type Outline = (Arc<SignedHeader>, Vec<u32>);
@@ -62,6 +65,8 @@ pub struct Standby {
     bytes: usize,
     /// Who sent those that proved to be forged.
     forgers: Vec<PeerId>,
+    /// The member without a slot, and until when a failure is put down to that change and not to a partner.
+    demoted: (Option<usize>, Micros),
 }
 
 fn indices(records: &[(u32, Bytes)]) -> impl Iterator<Item = &u32> + Clone {
@@ -141,7 +146,9 @@ impl Order {
         if !self.standby.has_room() || !self.is_in_step_between_sites(cx) {
             return Some(extract);
         }
-        let round = (self.position.epoch(), self.epoch.attendance.latest(cx.me.index()) + 1);
+        // While the spare has a slot, one word may have to come from another site.
+        let rounds = 1 + Round::from(self.position.demoted().is_some_and(|seat| seat != SPARE));
+        let round = (self.position.epoch(), self.epoch.attendance.latest(cx.me.index()) + rounds);
         if self.standby.partners.contains_key(&group) && self.standby.expected.len() < MAX_WAITING.0
         {
             self.standby.expected.push_back(((round.0, round.1 + 1), outline(&extract)));
@@ -172,7 +179,11 @@ impl Order {
     }
 
     fn review_unchecked(&mut self, cx: &mut Context) {
-        let at = self.position.at();
+        let (at, now) = (self.position.at(), cx.now.monotonic);
+        if self.position.demoted() != self.standby.demoted.0 {
+            self.standby.demoted = (self.position.demoted(), now + UNSETTLED);
+            self.standby.partners.values_mut().for_each(|it| it.doubted_until = 0);
+        }
         while let Some(Unchecked { extract, from, .. }) =
             self.standby.unchecked.pop_front_if(|it| it.round <= at || cx.is_due(it.until))
         {
@@ -192,8 +203,10 @@ impl Order {
         while let Some((_, (signed, held))) = standby.expected.pop_front_if(|(by, _)| *by <= at) {
             if !standby.has_joined(&signed, held.iter()) {
                 cx.counters.words_failed += 1;
-                let partner = standby.partners.entry(signed.header.group).or_default();
-                partner.doubted_until = cx.now.monotonic + DOUBT;
+                if now >= standby.demoted.1 {
+                    standby.partners.entry(signed.header.group).or_default().doubted_until =
+                        now + DOUBT;
+                }
             }
         }
     }

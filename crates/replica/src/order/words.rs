@@ -12,6 +12,8 @@ type Subject = (Header, Vec<Handover>);
 
 #[derive(Default)]
 struct Heard {
+    /// The commits with words that there have been since its first, counting that.
+    age: u64,
     signatures: [Option<Signature>; SEATS],
     /// Those that wait for the third signature, each with its signer's seat, which is its route.
     bodies: Vec<(Seat, WordBody)>,
@@ -25,7 +27,10 @@ impl Heard {
     }
 }
 
-/// The headers whose first words were in the last commit that had any. Every member has the same.
+/// A header's words count together within this many commits that have any. One may have to come from another site.
+const COMMITS: u64 = 4;
+
+/// The headers whose first words were in the last commits that had any. Every member has the same.
 #[derive(Default)]
 pub struct Words(HashMap<Subject, Heard>);
 
@@ -39,9 +44,12 @@ impl Words {
     ) -> &'a [(Seat, Input)] {
         let ordered = inputs.len();
         if inputs.iter().any(|(_, input)| matches!(input, Input::Word(_))) {
-            let mut earlier = std::mem::take(&mut self.0);
-            let joined = self.hear(&mut earlier, inputs);
+            let joined = self.hear(inputs);
             inputs.extend(joined);
+            self.0.retain(|_, heard| {
+                heard.age += 1;
+                heard.age < COMMITS
+            });
         }
         if before_checkpoint {
             self.0.clear();
@@ -50,19 +58,11 @@ impl Words {
     }
 
     /// A liar's body may leave records out, so every body makes an extract.
-    fn hear(
-        &mut self,
-        earlier: &mut HashMap<Subject, Heard>,
-        inputs: &mut [(Seat, Input)],
-    ) -> Vec<(Seat, Input)> {
+    fn hear(&mut self, inputs: &mut [(Seat, Input)]) -> Vec<(Seat, Input)> {
         let mut joined = Vec::new();
         for (_, input) in inputs {
             let Input::Word(word) = input else { continue };
-            let subject = (word.header, word.lineage.clone());
-            let heard = match earlier.get_mut(&subject) {
-                Some(heard) => heard,
-                None => self.0.entry(subject).or_default(),
-            };
+            let heard = self.0.entry((word.header, word.lineage.clone())).or_default();
             heard.signatures[word.by.index()].get_or_insert(word.signature);
             heard.bodies.extend(word.body.take().map(|body| (word.by, body)));
             if let Some(signatures) = heard.quorum() {

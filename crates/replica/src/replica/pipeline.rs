@@ -49,11 +49,12 @@ impl<M: Machine> Replica<M> {
     fn execute(&mut self) -> bool {
         let Replica { cx, order, executor, unsealer, .. } = self;
         let Some(commit) = unsealer.pop(cx, order, executor) else { return false };
+        let round = commit.round;
         match executor.run(cx, commit, self.replay.is_none(), order.position().is_checkpoint_due())
         {
             Outcome::Applied(applied) => self.take_result(applied, None),
             Outcome::Idle => self.end_round(None),
-            Outcome::Away => {}
+            Outcome::Away => order.slowness.executes(round, cx.now.monotonic),
         }
         true
     }
@@ -77,6 +78,7 @@ impl<M: Machine> Replica<M> {
         let Replica { cx, order, executor, .. } = self;
         let handover = handover_in(&applied.records).cloned();
         order.executed(applied.encoded.len(), took);
+        order.slowness.executed(applied.commit.round, cx.now.monotonic);
         if let Some(&header) = applied.header.as_deref() {
             let next = order.position();
             let follows = (header.epoch, header.previous) == (next.epoch(), next.previous);

@@ -127,6 +127,11 @@ impl<M: Machine> Replica<M> {
         self.order.position().demoted().map(Seat::wrapping)
     }
 
+    /// The member that this one would do without, for being much slower than the others (G9).
+    pub fn slowest(&self) -> Option<Seat> {
+        self.order.slowest()
+    }
+
     /// Whether another member is late or absent in this one's own view.
     pub fn is_silent(&self, seat: Seat) -> bool {
         self.order.is_silent(&self.cx, seat)

@@ -13,6 +13,7 @@ struct Processor {
     /// Work that has come since the last turn, in bytes.
     owed: usize,
     free_at: Micros,
+    is_halved: bool,
 }
 
 pub struct Processors {
@@ -28,6 +29,13 @@ impl World<'_> {
         self.processors = Some(Processors { bytes_a_second, each });
     }
 
+    /// From now on `peer` has half of that speed, or all of it again.
+    #[cfg(test)]
+    pub fn halve_processor(&mut self, peer: harbourline_types::PeerId, is_halved: bool) {
+        self.processors.as_mut().expect("they are limited").each[peer.index()].is_halved =
+            is_halved;
+    }
+
     /// Counts what `task` costs. False if it is a turn that must wait for the last one to end.
     pub(super) fn has_time_for(&mut self, task: &Task) -> bool {
         let Some(Processors { bytes_a_second, each }) = &mut self.processors else { return true };
@@ -39,13 +47,14 @@ impl World<'_> {
                 each[process].owed += EXECUTION_FACTOR * commit.len();
             }
             Task::Poll(node @ Node::Process(at)) if self.processes[at].poll_at == self.now => {
-                let Processor { owed, free_at } = &mut each[at];
+                let Processor { owed, free_at, is_halved } = &mut each[at];
                 if self.now < *free_at {
                     let free_at = *free_at;
                     self.wake(node, free_at);
                     return false;
                 }
-                *free_at = self.now + std::mem::take(owed) as u64 * crate::SECOND / *bytes_a_second;
+                let owed = (std::mem::take(owed) as u64) << u8::from(*is_halved);
+                *free_at = self.now + owed * crate::SECOND / *bytes_a_second;
             }
             _ => {}
         }
