@@ -171,7 +171,8 @@ impl Order {
         if id.author == from {
             let member = &mut self.members[from];
             member.claims = member.claims.max(at);
-            member.withheld.take_if(|withheld| *withheld == id);
+            // A mate that has taken the spare to rest goes on with its last block, and not with all.
+            member.withheld.take_if(|it| *it == id || cx.is_spare() && it.round < id.round);
         }
         if id.author == from && at == (self.position.epoch() + 1, 1) {
             self.members[from].early = Some(block.bytes.clone());

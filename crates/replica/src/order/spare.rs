@@ -247,7 +247,7 @@ impl Order {
             cx.fetcher.hurry(self.rest.polled);
             cx.fetcher.want(self.rest.polled, now);
         } else if let Some((block, since)) = self.rest.held.take() {
-            let missed = self.blocks_since(cx, since);
+            let missed = self.few_blocks_since(cx, since).unwrap_or_default();
             let missed: Vec<_> = missed.into_iter().filter(|other| *other != block).collect();
             self.members[SPARE].outbox.splice(..0, missed.into_iter().chain([block]));
         }
@@ -256,18 +256,17 @@ impl Order {
         }
     }
 
-    /// The blocks that have come since about `time`. If they are too many, it gives only its own, which the spare
-    /// would otherwise take it to have withheld.
-    fn blocks_since(&self, cx: &Context, time: Micros) -> Vec<Bytes> {
+    /// The blocks that have come since about `time`, unless they are too many to send unasked.
+    fn few_blocks_since(&self, cx: &Context, time: Micros) -> Option<Vec<Bytes>> {
         let dag = &self.epoch.dag;
-        let recent = dag.since(0).rev().take_while(|it| it.seen_at + self.slot_wait(cx) >= time);
-        let Some(first) = recent.last() else { return Vec::new() };
+        let first = dag
+            .since(0)
+            .rev()
+            .take_while(|block| block.seen_at + self.slot_wait(cx) >= time)
+            .last()?;
         let heard = || dag.since(first.id().round).filter(|block| !self.is_unacknowledged(block));
-        let are_few = heard().map(|block| block.bytes.len()).sum::<usize>() <= UNASKED;
-        let is_held = |block: &Block| {
-            block.head().author == cx.me && block.seen_at + self.slot_wait(cx) >= time
-        };
-        heard().filter(|block| are_few || is_held(block)).map(|block| block.bytes.clone()).collect()
+        let blocks = || heard().map(|block| &block.bytes);
+        (blocks().map(Bytes::len).sum::<usize>() <= UNASKED).then(|| blocks().cloned().collect())
     }
 
     /// Whether this member must not make a block now, because it rests or has only just woken.
