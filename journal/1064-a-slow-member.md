@@ -1,6 +1,6 @@
 # A slow member
 
-**Not in the product.** [1063](1063-previews.md) has the patch, and says why.
+**Not in the product.** [1063](1063-previews.md) has the patch, and says why. [1270](1270-the-spare-stands-in.md) has the rule that is.
 
 **Problem.** On 40 machines at the peak, waits doubled for seconds at a time. In each such run one of the hub's members took 81 to 132 ms for a commit and its mates 49 to 96, while the spare took 33 to 50. The mates waited for it, since the allowance for a late block grows with commits. A member that does lose its slot stays on its routes, and inputs then wait there for seconds.
 

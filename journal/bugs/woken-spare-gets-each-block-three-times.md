@@ -10,4 +10,4 @@ A spare is called when its group is overloaded, so this added to the load of the
 
 **Test.** `g7_a_spare_that_wakes_is_not_sent_each_block_three_times` saw 203 relayed blocks without the fix, and sees none. The gain was not timed by itself.
 
-**What is left.** A mate that takes the spare to rest while it works holds its blocks back, and on hearing otherwise sends only its last, if the rest are over 64 KiB. To the spare they were withheld, so that one author's blocks are relayed for 5 s. The test showed that under [other timing](../1063-previews.md). Noting each mate's first block after a waking did not help, since the spare had never rested. The mate should probably send all its own held blocks.
+**A second cause.** A mate that takes the spare to rest while it works holds its blocks back, and on hearing otherwise sends only its last, if the rest are over 64 KiB. To the spare they were withheld, so that one author's blocks were relayed for 5 s. The spare now drops that belief once the author has sent it a later block. Sending all held blocks also worked, but adds to the load at the worst moment.

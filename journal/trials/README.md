@@ -210,3 +210,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 `hub-in-the-simulator.patch` applies to `674f6716`. Its ignored test `lab_hub` prints what becomes of a hub's orders in a surge (`SCENE=1`), a cut (`3`) or at half its speed (`5`). `V=1` shows each second ([1250](../1250-room-for-streams.md)).
 
 [keys/](keys/README.md) lets a key be renounced, changed and recovered.
+
+`previews.patch` is the first half of `previews-and-slow-member.patch`, on top of [the spare that stands in](../1270-the-spare-stands-in.md). `ordering.previews = false` turns it off. The replica's tests pass with it. It has had no pair of runs on like hosts since [1063](../1063-previews.md).
