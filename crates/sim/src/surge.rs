@@ -293,8 +293,7 @@ mod at_format_6s_speed {
     }
 
     #[test]
-    #[should_panic(expected = "too few takers fill")]
-    fn known_issue_at_three_times_too_few_takers_fill() {
+    fn at_three_times_most_takers_fill() {
         assert_most_fill_at_three_times(SPEED);
     }
 }

@@ -175,16 +175,9 @@ fn a_sweep_through_a_forging_group_ends_within_ten_seconds() {
 /// These failed in format 6. They run differently now, and their bugs are open.
 #[test]
 fn the_seeds_of_a_slow_racer_and_of_false_overloads_keep_every_promise() {
-    for seed in [9_238_265, 9_244_758] {
+    for seed in [9_238_265, 9_244_758, 8_135_273] {
         simulate(seed, &[], false).unwrap();
     }
-}
-
-/// See journal/bugs/sim-cancelled-order-counts-as-overload.md.
-#[test]
-#[should_panic(expected = "met overload")]
-fn known_issue_an_order_that_is_cancelled_while_it_waits_for_room_meets_overload() {
-    simulate(8_135_273, &[], false).unwrap();
 }
 
 /// These failed before the one book. They too run differently now, and their bugs are open.
