@@ -10,6 +10,10 @@ use crate::log::Logged;
 use crate::order::{Decided, Downstream, Role};
 use crate::{Certified, Disagreement, Event};
 
+/// A resting spare that gets large answers ends its turn once it has reported commits of this size. Nobody
+/// waits for those, but its own clients wait for each of its turns (journal 1294).
+const RESTING_TURN_BYTES: usize = 16 << 10;
+
 impl<M: Machine> Replica<M> {
     /// Moves waiting blocks into the DAG, and executes the rounds that they decide.
     pub(super) fn advance(&mut self) {
@@ -121,14 +125,22 @@ impl<M: Machine> Replica<M> {
             self.certifier.endorse(&mut self.cx);
         }
         let was_full = self.certifier.is_full();
+        let mut reported = 0;
         while let Some((certified, executed_at)) = self.certifier.pop() {
             let signed = &certified.commit.stored.header;
             let height = signed.header.height;
             let entry = Entry::Certificate(height, signed.signatures.into());
             self.cx.append(Logged::Certificate(height), entry.encode(&[]));
             self.cx.stages.certify.record(executed_at, self.cx.now.monotonic);
-            self.report_certified(certified);
+            reported += self.report_certified(certified);
             self.notice_withheld_signatures();
+            if reported >= RESTING_TURN_BYTES
+                && self.cx.fetcher.is_heavy()
+                && self.order.is_resting(&self.cx)
+            {
+                self.cx.end_turn();
+                break;
+            }
         }
         if was_full && !self.certifier.is_full() {
             self.cx.end_turn();
@@ -153,15 +165,18 @@ impl<M: Machine> Replica<M> {
         order.complain_of_regulars(cx, certifier.withholding());
     }
 
-    pub(super) fn report_certified(&mut self, certified: Certified) {
+    /// Returns the commit's stored size.
+    pub(super) fn report_certified(&mut self, certified: Certified) -> usize {
         self.asker.progressed();
         let stored = &certified.commit.stored;
         let (height, commit) = (stored.header.header.height, codec::encode_exactly(stored));
+        let size = commit.len();
         self.cx.disk(DiskOp::AppendHistory { height, commit });
         let replacement = handover_in(&certified.records).map(|it| it.replacement.clone());
         self.cx.events.push_back(Event::Certified(certified));
         let reseat = replacement.map(|new| Event::Reseat { seat: new.seat, member: new.member });
         self.cx.events.extend(reseat);
+        size
     }
 
     /// Does this member's share of the group's work.
