@@ -30,6 +30,7 @@ impl Exchange {
             self.cx.engine.next_timer(),
             self.cx.waits.next_timer(self.cx.now),
             self.trading.early.next_lapse(),
+            self.trading.races.next_timer(self.cx.genesis.timings.longest_end_ms()),
             self.keeper.next_timer(),
             self.sender.next_timer(),
             self.sweeps.next_timer(),

@@ -28,6 +28,14 @@ struct Race {
     losers: Vec<Slot>,
 }
 
+impl Races {
+    /// When the first of those who wait gives up. A quiet group would make no commit for that.
+    pub fn next_timer(&self, patience: Millis) -> Option<Millis> {
+        let awaited = self.open.values().filter(|race| !race.losers.is_empty());
+        awaited.map(|race| race.since.saturating_add(patience)).min()
+    }
+}
+
 /// Whether a claim that ends for `reason` was turned down by its book, and so had no pick.
 pub(super) fn is_books_refusal(reason: Reason) -> bool {
     use Reason::*;
@@ -79,9 +87,10 @@ impl Exchange {
                 hold.open.legs.iter().any(|leg| leg.claimant.order == *ask)
             } else {
                 // The engine takes a whole extract first. So a claim may have ended there, and its end come next.
+                // It knows no sweep's grants at any time, and a sweep's end tells no race.
                 let granted = self.cx.engine.granted_by(*fill, ask.group);
                 self.cx.half(hold.open.legs[0].limit.market) == (Side::Buy, ask.group)
-                    && granted.is_none_or(|trades| trades.iter().any(is_sold))
+                    && granted.map_or(!self.sweeps.has(*fill), |trades| trades.iter().any(is_sold))
             }
         };
         self.trading.holds.iter().filter(has_it).map(|(fill, _)| fill).collect()

@@ -164,7 +164,9 @@ fn run(seed: u64) -> Script {
         run.s.run_for(pause);
     }
     run.s.finish();
-    assert!(run.s.trades > 0 && run.sent.iter().all(|id| run.s.answers.contains_key(id)));
+    let unanswered = Vec::from_iter(run.sent.iter().filter(|id| !run.s.answers.contains_key(id)));
+    assert!(unanswered.is_empty(), "no answers to {unanswered:?}");
+    assert!(run.s.trades > 0, "nothing traded");
     run.check_markets();
     run.check_offers();
     run.check_escrow();
@@ -179,6 +181,11 @@ fn every_promise_holds_in_random_runs() {
 #[test]
 fn the_audit_follows_a_book_that_comes_up_crossed_while_ends_wait() {
     [146, 174, 320].into_iter().for_each(|seed| drop(run(seed)));
+}
+
+#[test]
+fn a_races_loser_is_answered_beside_an_open_sweep() {
+    [15, 19, 55].into_iter().for_each(|seed| drop(run(seed)));
 }
 
 #[test]
