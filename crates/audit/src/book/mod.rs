@@ -138,11 +138,24 @@ impl Book {
             return self.wait(waiter, holds);
         }
         self.cut_holds_of_passed();
+        self.notice_lapse(ticket)?;
         let waiter = self.waits.take(ticket, &mut self.matching);
         self.wait(
             waiter.ok_or_else(|| fault!(Priority, "{ticket:?} waits, but has not come"))?,
             holds,
         )
+    }
+
+    /// No move shows that a fence lapses, but a waiter that goes on unanswered does. A lapse comes between
+    /// entries, as an answer does. So a `Displace` that has just come is waiting by then (D8).
+    fn notice_lapse(&mut self, goes_on: Ticket) -> Check {
+        let fence = self.waits.get(goes_on).and_then(|waiter| waiter.wait.fence);
+        let has_lapsed = fence.is_some_and(|(question, _)| self.heard < question);
+        let displaced = self.entering.as_ref().and_then(Waiter::displaces);
+        if has_lapsed && displaced.is_some_and(|(offer, _)| self.matching.is_aside(&offer)) {
+            self.come_to_rest()?;
+        }
+        Ok(())
     }
 
     fn cut_holds_of_passed(&mut self) {
@@ -264,6 +277,7 @@ impl Book {
             require!(!self.is_busy(), Priority, "{:?} passes what is due before it", waiter.entry);
             return self.take_effect(waiter);
         }
+        self.notice_lapse(ticket)?;
         match self.waits.take(ticket, &mut self.matching) {
             Some(waiter) => self.take_effect(waiter),
             None if self.sweeps.release(ticket) => {

@@ -40,7 +40,7 @@ impl Waiter {
         self.entry.placing().map(|order| Offer::new(*order, self.arrival, self.ticket.number))
     }
 
-    fn displaces(&self) -> Option<(ActionId, u64)> {
+    pub fn displaces(&self) -> Option<(ActionId, u64)> {
         let Entry::Displace { offer, .. } = self.entry else { return None };
         Some((offer, self.arrival))
     }
@@ -151,6 +151,10 @@ impl Waits {
 
     pub fn displaces(&self, offer: ActionId) -> bool {
         self.displaced.range((offer, 0)..=(offer, u64::MAX)).next().is_some()
+    }
+
+    pub fn get(&self, ticket: Ticket) -> Option<&Waiter> {
+        self.by_arrival.get(self.arrivals.get(&ticket)?).map(|(waiter, _)| waiter)
     }
 
     pub fn oldest(&self) -> Option<&Waiter> {
