@@ -10,7 +10,7 @@ use crate::world::{Sent, World};
 use anyhow::{Result, ensure};
 use harbourline_client::{Answer, Outcome};
 use harbourline_types::{
-    Action, ActionId, CloseCause, Effects, FillStage, GroupId, Limit, Lots, Order, Record,
+    Action, ActionId, CloseCause, Effects, FillStage, GroupId, Limit, Lots, Order, Reason, Record,
     RecordRef,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -112,6 +112,7 @@ fn check_replacements(
 }
 
 /// An offer that gave way is named in an answer, unless it met another of its owner's that had come to rest.
+/// An order of a granted key also closes so if it stops at an offer that the key did not sign, and says so itself.
 fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Records) -> Result<()> {
     let named = answered.iter().filter_map(|(_, answer)| effects(answer));
     let named: BTreeSet<_> = named.flat_map(|effects| &effects.own_offers).collect();
@@ -122,6 +123,10 @@ fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Reco
             (theirs.market, theirs.side) == (ours.market, ours.side.opposite())
                 && ours.side.accepts(ours.price, theirs.price)
         };
+        let has_stopped = offer.act.signer.is_some()
+            && answer(offer).is_some_and(|answer| {
+                matches!(&answer.record, Record::Completed(it) if it.reason == Some(Reason::SelfTrade))
+            });
         let explains = |other: &Sent| {
             let Some(answer) = answer(other) else { return other.ended.is_none() };
             let had_rested =
@@ -132,7 +137,12 @@ fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Reco
                     .plan
                     .during(other.at..other.ended.as_ref().map_or(world.now, |it| it.0))
                     .may_part(&groups(world, other));
-            had_rested || was_alone || !is_sound(world, &groups(world, other))
+            // A bid rests in its book before its own group can say so.
+            let has_stopped_it = has_stopped
+                && other.act.signer != offer.act.signer
+                && answer.resting() > 0
+                && offer.ended.as_ref().is_some_and(|(ended, _)| other.at < *ended);
+            had_rested || was_alone || has_stopped_it || !is_sound(world, &groups(world, other))
         };
         let own = world.sent.iter().filter(|other| other.act.owner == offer.act.owner);
         let is_explained = own.filter(|other| limits(other).iter().any(crosses)).any(explains);
@@ -151,4 +161,35 @@ fn check_retries(answered: &[(&Sent, &Answer)]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::plan::{Act, Call, Conditions, Plan, order};
+    use crate::{MILLISECOND, SECOND, play};
+    use harbourline_types::{Action, GroupId, Limit, MarketId, PeerId, Side, TimeInForce, fixture};
+
+    /// The bid takes one lot, so the rest is in its book before its own group can answer it.
+    #[test]
+    fn a_keys_ask_stops_at_its_owners_bid_that_has_no_answer_yet() {
+        let conditions =
+            Conditions { latency: 300, jitter: 50, sync_time: 100, checkpoint_bytes: 16 << 20 };
+        let distance = |a: PeerId, b: PeerId| u64::from(a.group() != b.group()) * 50 * MILLISECOND;
+        let mut plan = Plan { distance, healed_at: 3 * SECOND, ..Plan::idle(1, 2, conditions) };
+        let gtc = |side, lots| {
+            order(Limit { market: MarketId(0), side, price: 100, lots }, TimeInForce::Gtc)
+        };
+        for (at, by, action) in [
+            (SECOND, (1, None), gtc(Side::Sell, 1)),
+            (SECOND, (0, None), Action::GrantKey { key: fixture::trader_key(100).public() }),
+            (2 * SECOND, (0, None), gtc(Side::Buy, 2)),
+            (2 * SECOND + 80 * MILLISECOND, (0, Some(100)), gtc(Side::Sell, 1)),
+        ] {
+            let mut act = Act::new(&plan, at, by, action, GroupId(0));
+            (act.client, act.broker) = (act.id.group.index(), PeerId(4 * act.id.group.0));
+            plan.calls.push((at, Call::Act(act)));
+        }
+        let counts = play(plan, &[], false).unwrap().counts;
+        assert!(counts.keys().any(|it| it.contains("SelfTrade")), "{counts:?}");
+    }
 }
