@@ -25,7 +25,11 @@ impl Exchange {
     /// What a closed order has traded, as the edit that replaced it tells that.
     pub(super) fn count_of(&self, old: &Offer, counts: bool) -> Replaced {
         let (order, activity) = (old.key.id(self.cx.group), old.activity());
-        let counted = if counts { activity.counted + activity.filled } else { 0 };
+        // Its row keeps its book's count until it is answered, though it may have learnt the true one.
+        let arrival = self.offers.find(&old.key).and_then(|slot| self.trading.arrivals.get(slot));
+        let learnt = arrival.filter(|it| !it.awaits_count).and_then(|it| it.effects.replaced);
+        let earlier = learnt.map_or(activity.counted, |it| it.counted);
+        let counted = if counts { earlier + activity.filled } else { 0 };
         Replaced { order, filled: activity.filled, reserved: activity.reserved, counted }
     }
 

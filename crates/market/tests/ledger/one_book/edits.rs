@@ -322,6 +322,28 @@ fn no_chain_of_edits_counts_a_pick_that_does_not_trade() {
     assert!(ends.contains(&CloseCause::Contended), "{ends:?}");
 }
 
+/// The first edit has learnt its true count, but has no answer while a later fill holds it.
+#[test]
+fn nor_does_an_edit_that_gives_up_on_a_later_fill_in_doubt() {
+    let mut s = delaying((5, 2), FENCED);
+    let old = s.rest(0, sell(100, 6));
+    let first = edit(&mut s, old, (sell(100, 6), Gtc), None);
+    s.run_for(2);
+    take(&mut s, Side::Sell, 1);
+    s.run_for(6);
+    s.deaf.insert(QUOTE);
+    s.run_for(500);
+    take(&mut s, Side::Sell, 2);
+    let second = edit(&mut s, first, (sell(100, 6), Gtc), None);
+    s.run_for(1_700);
+    assert_eq!(s.closed(old), Some((CloseCause::Replaced, 0, 6)));
+    s.cut.insert(QUOTE);
+    s.answer(second);
+    assert_eq!(replaced(&s, second).map(|old| (old.reserved, old.counted)), Some((2, 0)));
+    s.deaf.clear();
+    s.finish();
+}
+
 #[test]
 fn a_later_edit_of_a_batch_gets_the_funds_that_the_first_was_promised_and_did_not_need() {
     for side in SIDES {
