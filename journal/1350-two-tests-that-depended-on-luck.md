@@ -17,6 +17,8 @@ The fixture staged a time in the past at one member after another, and each stag
 
 An operator names a time that leaves room for all four. The fixture now stages the fourth first, for a far time, so that it has the program and follows its group. 18 runs of 18 passed with the extra takers.
 
+That was not enough. In a later run a fourth member with the far time ended its ledger, and had not upgraded two minutes later. [That is a fault of release 0.6.0](bugs/member-with-another-time-stays-behind.md). So the fixture gives the fourth the past time too, after its mates, and allows that command to find the upgrade done. 12 runs of 12 then passed.
+
 The suite also left up to 16 GB of preallocated logs behind. A run that passes now deletes them.
 
 ## A repeated edit whose old order is pruned

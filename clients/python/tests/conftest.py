@@ -83,8 +83,11 @@ def start_dev(folder: Path, *flags: str) -> Iterator[Dev]:
 
 
 @pytest.fixture(autouse=True)
-def own_state(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+def own_state(tmp_path: Path) -> Iterator[None]:
+    # With the fixture `monkeypatch`, a test's own patches would outlast its traders.
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path))
+        yield
 
 
 @pytest.fixture(scope="module")

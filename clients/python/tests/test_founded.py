@@ -86,10 +86,17 @@ class Founded(Dev):
 
     def stage(self, members: list[Path]) -> None:
         """A group switches as soon as three name a past time, so its fourth gets ready first."""
-        for member in sorted(members, key=lambda it: not it.name.endswith("-3")):
-            year = 2100 if member.name.endswith("-3") else 2020
+
+        def name(member: Path, year: int, check: bool = True) -> None:
             staging = "--program", BINARY, "--at", f"{year}-01-01T00:00:00Z"
-            run("member", "upgrade", *staging, "--config", member / "node.toml")
+            run("member", "upgrade", *staging, "--config", member / "node.toml", check=check)
+
+        fourths = members[3::4]
+        for member in fourths:
+            name(member, 2100)
+        for member in members:
+            # A fourth may have followed its group by now, and then refuses.
+            name(member, 2020, check=member not in fourths)
 
     def upgrade(self) -> None:
         self.stage(self.members)
