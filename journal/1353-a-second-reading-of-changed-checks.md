@@ -4,9 +4,11 @@ No promise, checker or fault test may be changed to match a failing run, and a w
 
 ## Not acceptable
 
+Both are in [the trial of Python on the core](trials/README.md), which is not merged. It has since restored both cases, and nobody has read that.
+
 | Change | Why | What would mend it |
 |---|---|---|
-| `test_liars_do_not_outvote_a_slow_broker` has three liars that say `private`, where it had seven. [1330](1330-python-on-the-core.md) and [1331](1331-pythons-deleted-tests.md) do not say so. | The core believes more denials than there are groups. That was [tried before and rejected](bugs/silent-broker-bars-an-expired-keys-cancel.md), because this very case failed. It fails again, in 3 runs of 3. The manual still says that one honest broker is enough, until `timeout`. Two liars also outvote an honest broker that takes 7 s, since the core waits 5. | Restore the case. Say `Private` early only when every broker has said so or is down. |
+| `test_liars_do_not_outvote_a_slow_broker` has three liars that say `private`, where it had seven. Its entry 1330 and 1331 do not say so. | The core believes more denials than there are groups. That was [tried before and rejected](bugs/silent-broker-bars-an-expired-keys-cancel.md), because this very case failed. It fails again, in 3 runs of 3. The manual still says that one honest broker is enough, until `timeout`. Two liars also outvote an honest broker that takes 7 s, since the core waits 5. | Restore the case. Say `Private` early only when every broker has said so or is down. |
 | `test_liars_do_not_outvote_a_broker_that_fails_at_first` has its honest broker fail once, where it failed for 0.5 s. | It is listed as the same test. By 1330 even this form fails at times, and the known issues do not list that. Busy for 0.5 s, the honest broker loses to two liars. With no liars that read is `Unavailable` after 0.2 s. | Restore the 0.5 s, and ask a busy broker again until `timeout`. |
 
 ## Weaker, but justified
@@ -40,6 +42,15 @@ No promise, checker or fault test may be changed to match a failing run, and a w
 | `orders_share_a_frame_*`, and `a_false_warning_*` | Every old value is still asserted. |
 | Changes of keys, in the promises and the checker | Additions. The checker rejects the new cause of a close. |
 | Python's tests of pruned history, a silent broker, redirects, old readings and a full disk | The covers have the same cases or close ones, and the first two now use real sessions. Two deniers beside a broker that is down give `Unavailable`, as 1330 says. |
+
+## Two later changes
+
+Another reader, who wrote neither, read these.
+
+| Change | Verdict |
+|---|---|
+| The simulator accepts a granted key's order that stops as `self_trade`, beside a crossing order of another signer that rests | Weaker, but D8 says so. It has a true run beside it, and no forged one. |
+| ["Best offer first" accepts a sale that ran before a saved bid came](1202-a-sale-ahead-of-saved-bids.md), and was told `group_unreachable` | Weaker, but D5 says so. It needs the keeper's commits to show the order of the two, and is forged on both sides. |
 
 ## Not read
 

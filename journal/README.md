@@ -398,12 +398,17 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 1010 [A self-trade is a cancel](1010-a-self-trade-is-a-cancel.md)
 - 1011 [An edit counts what has traded](1011-an-edit-counts-what-has-traded.md)
 - 1012 [Hidden lots, crosses, and a commit's shares](1012-hidden-lots-and-crosses.md)
+<<<<<<< HEAD
+=======
 - 1200 [One rule for crosses](1200-one-rule-for-crosses.md)
 - 1201 [The checker's rare failures](1201-the-checkers-rare-failures.md)
+- 1202 [A sale that runs ahead of saved bids](1202-a-sale-ahead-of-saved-bids.md)
 - 1220 [The one book's gate, its upgrade, and the old bugs of priority](1220-the-one-books-gate.md)
+>>>>>>> 5bddb7ae (Let the checker accept a sale that ran ahead of saved bids and was told that their group is out of reach)
 - 1030 [Checking the one book from outside](1030-checking-the-one-book-from-outside.md)
 - 1031 [The suites on real peers, on the one book](1031-the-suites-on-real-peers.md)
 - 1032 [Which of the old matching's bugs are gone, seen from outside](1032-which-old-bugs-the-one-book-ends.md)
+- 1033 [An offer that closes on a late word](1033-an-offer-that-closes-on-a-late-word.md)
 - 1040 [Checking an old citation](1040-checking-an-old-citation.md)
 - 1050 [What a new sealer costs](1050-what-a-new-sealer-costs.md)
 - 1051 [Known sealers](1051-known-sealers.md)
@@ -414,7 +419,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 1062 [Certificates wait for their words](1062-certificates-wait-for-words.md)
 - 1063 [Previews](1063-previews.md)
 - 1064 [A slow member](1064-a-slow-member.md)
-- 1080 [1080. Links that lose packets](1080-links-that-lose-packets.md)
+- 1080 [Links that lose packets](1080-links-that-lose-packets.md)
 - 1090 [How the page's core reaches a user with no WebAssembly toolchain](1090-one-core-for-the-page.md)
 - 1091 [Brokers by URL, and a key that lies elsewhere](1091-brokers-by-url.md)
 - 1092 [The client's speed in WebAssembly](1092-speed-in-webassembly.md)
@@ -423,3 +428,23 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 1110 [What the hub pays for](1110-what-the-hub-pays-for.md)
 - 1111 [The hub's cache misses, and its salts](1111-misses-and-salts.md)
 - 1112 [The second copy waits](1112-the-second-copy-waits.md)
+- 1200 [One rule for crosses](1200-one-rule-for-crosses.md)
+- 1201 [The checker's rare failures](1201-the-checkers-rare-failures.md)
+- 1220 [The one book's gate, its upgrade, and the old bugs of priority](1220-the-one-books-gate.md)
+- 1240 [Renouncing, changing and recovering keys](1240-changing-an-accounts-key.md)
+- 1241 [What changes of keys cost, and what a tester found](1241-what-changes-of-keys-cost-and-broke.md)
+- 1250 [Streams waited behind new orders](1250-room-for-streams.md)
+- 1251 [A valve](1251-a-valve.md)
+- 1270 [The spare stands in](1270-the-spare-stands-in.md)
+- 1290 [What a hub's machine pays for](1290-a-hubs-machine.md)
+- 1291 [Huge pages, the allocator and the guided build](1291-huge-pages-and-guided-builds.md)
+- 1292 [Orders ride with words](1292-orders-ride-with-words.md)
+- 1293 [What grows in a long run](1293-what-grows.md)
+- 1294 [A resting spare's turns](1294-a-resting-spares-turns.md)
+- 1310 [The argument for veils](1310-the-argument-for-veils.md)
+- 1311 [Guesses on a copy of the ledger](1311-guesses-on-a-copy.md)
+- 1312 [The wait for rounds](1312-the-wait-for-rounds.md)
+- 1350 [Two tests that depended on luck](1350-two-tests-that-depended-on-luck.md)
+- 1351 [Three arguments that no fix exists](1351-three-arguments-that-no-fix-exists.md)
+- 1352 [Forty machines under strain](1352-forty-machines-under-strain.md)
+- 1353 [A second reading of changed checks](1353-a-second-reading-of-changed-checks.md)

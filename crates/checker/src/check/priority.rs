@@ -11,7 +11,7 @@ use super::{Tally, require};
 use crate::evidence::Certified;
 use crate::log::Call;
 use crate::request::Extra;
-use crate::wire::{Action, Claim, FillId, Id, Limit, Order, Record, Ref, Side, Tif};
+use crate::wire::{Action, Claim, FillId, Id, Limit, Order, Reason, Record, Ref, Side, Tif};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An offer whose claims are known.
@@ -112,6 +112,8 @@ struct Picked {
     offers: BTreeSet<(Id, Id)>,
     /// The lots that each order picked, whether or not they settled.
     lots: BTreeMap<Id, u64>,
+    /// The step of its book at which each order first ran.
+    steps: BTreeMap<Id, u64>,
 }
 
 impl Picked {
@@ -119,6 +121,9 @@ impl Picked {
         let mut picked = Self::default();
         follow(view, |book, happening| {
             let Happening::Runs(waiter, picks) = *happening else { return };
+            if let Some(order) = waiter.entry.placing() {
+                picked.steps.entry(order.party.order).or_insert(book.now.step);
+            }
             let [want] = book.wants(waiter.entry)[..] else { return };
             let unheld = book.left_for(want, false, picks);
             let spent = book.within(want).filter(|offer| match offer.is_sure {
@@ -129,6 +134,12 @@ impl Picked {
             *picked.lots.entry(want.id).or_default() += lots_of(picks, None);
         });
         picked
+    }
+
+    /// Whether the order ran and picked nothing, before the offer had come to the book.
+    fn ran_dry_before(&self, order: Id, offer: Id) -> bool {
+        let steps = self.steps.get(&order).zip(self.steps.get(&offer));
+        self.lots.get(&order) == Some(&0) && steps.is_some_and(|(ran, came)| ran < came)
     }
 }
 
@@ -173,7 +184,15 @@ pub fn best_first(view: &View, tally: &mut Tally) {
         let side = limit.side.opposite();
         let book = books.get(&(limit.market, side)).into_iter().flatten();
         let mut within = book.take_while(|rung| rung.priority().0 <= rank(side, limit.price));
-        if let Some(left) = within.find(|rung| was_free(rung, *id, act)) {
+        // A sale that finds nothing asks the sender, which refuses while saved bids are unsent (D5, D19).
+        // `calm` sees to it that there was a fault.
+        let is_turned_away = limit.side == Side::Sell
+            && matches!(
+                answer.record,
+                Record::Completed { filled: 0, reason: Some(Some(Reason::GroupUnreachable)), .. }
+            );
+        let was_on_its_way = |rung: &Rung| is_turned_away && picked.ran_dry_before(*id, rung.id);
+        if let Some(left) = within.find(|rung| was_free(rung, *id, act) && !was_on_its_way(rung)) {
             require!(tally, false, "{id:?} came up short, and left {:?}", left.id);
         }
     }

@@ -4,7 +4,9 @@ use crate::forgery::Forgery;
 use crate::story::{place, placing};
 use harbourline_checker::entries::{Move, Ticket};
 use harbourline_checker::evidence::Certified;
-use harbourline_checker::wire::{Action, Claim, Record, Side, Tif};
+use harbourline_checker::signing::action_id;
+use harbourline_checker::wire::{Action, Claim, Reason, Record, Side, Tif};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[test]
 fn a_queued_or_a_hidden_claim_is_caught() {
@@ -72,4 +74,56 @@ fn an_ioc_may_leave_an_offer_only_if_a_waiting_order_holds_it() {
         forgery.says("best offer first", "came up short")
     };
     assert_eq!([true, false].map(is_caught), [false, true]);
+}
+
+/// Every bid that can rest runs only at the end of its book's moves.
+fn hold_up_bids(forgery: &mut Forgery) {
+    let (mut bids, mut late) = (BTreeSet::new(), BTreeMap::<u64, Vec<Move>>::new());
+    let mut last = BTreeMap::new();
+    for found in forgery.steps().flatten() {
+        let Record::Ran { market, moves } = &mut found.record else { continue };
+        let is_of_bid = |made: &mut Move| match made {
+            Move::Entered(ticket, entry) if ticket.side == Side::Buy => {
+                let rests = entry.placing().is_some_and(|it| it.tif != Tif::Ioc);
+                rests && bids.insert((*market, *ticket))
+            }
+            Move::Released(ticket) => bids.contains(&(*market, *ticket)),
+            _ => false,
+        };
+        late.entry(*market).or_default().extend(moves.extract_if(.., is_of_bid));
+        last.insert(*market, moves);
+    }
+    last.into_iter().for_each(|(market, moves)| moves.extend(late.remove(&market).unwrap()));
+}
+
+#[test]
+fn a_sale_may_miss_a_saved_bid_only_if_that_was_on_its_way_and_the_answer_says_so() {
+    let is_caught = |(reason, is_on_its_way)| {
+        let mut forgery = Forgery::new();
+        let sales = BTreeSet::from_iter(forgery.requests().filter_map(|request| {
+            let Action::Place(order) = &request.actions[0].1 else { return None };
+            (order.tif == Tif::Ioc && order.limit.side == Side::Sell).then(|| action_id(request))
+        }));
+        // Nothing is picked or held, and each sale is answered with nothing.
+        for found in forgery.steps().flatten() {
+            let Record::Ran { moves, .. } = &mut found.record else { continue };
+            moves.retain(|it| !matches!(it, Move::Bound { .. } | Move::Waits { .. }));
+        }
+        forgery.edit_all(|found| {
+            if let Record::Completed { id, filled, reason: told, .. } = &mut found.record
+                && sales.contains(id)
+            {
+                (*filled, *told) = (0, Some(reason));
+            }
+        });
+        if is_on_its_way {
+            hold_up_bids(&mut forgery);
+        }
+        let breaches = forgery.breaches("best offer first");
+        let is_short = |id| breaches.iter().any(|it| it.contains(&format!("{id:?} came up short")));
+        sales.iter().any(is_short)
+    };
+    let unreachable = Some(Reason::GroupUnreachable);
+    let cases = [(unreachable, true), (unreachable, false), (None, true)];
+    assert_eq!(cases.map(is_caught), [false, true, true]);
 }
