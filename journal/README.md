@@ -398,13 +398,6 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 1010 [A self-trade is a cancel](1010-a-self-trade-is-a-cancel.md)
 - 1011 [An edit counts what has traded](1011-an-edit-counts-what-has-traded.md)
 - 1012 [Hidden lots, crosses, and a commit's shares](1012-hidden-lots-and-crosses.md)
-<<<<<<< HEAD
-=======
-- 1200 [One rule for crosses](1200-one-rule-for-crosses.md)
-- 1201 [The checker's rare failures](1201-the-checkers-rare-failures.md)
-- 1202 [A sale that runs ahead of saved bids](1202-a-sale-ahead-of-saved-bids.md)
-- 1220 [The one book's gate, its upgrade, and the old bugs of priority](1220-the-one-books-gate.md)
->>>>>>> 5bddb7ae (Let the checker accept a sale that ran ahead of saved bids and was told that their group is out of reach)
 - 1030 [Checking the one book from outside](1030-checking-the-one-book-from-outside.md)
 - 1031 [The suites on real peers, on the one book](1031-the-suites-on-real-peers.md)
 - 1032 [Which of the old matching's bugs are gone, seen from outside](1032-which-old-bugs-the-one-book-ends.md)
@@ -430,6 +423,7 @@ the code as it was then. The [manual](../README.md#manual) describes it as it is
 - 1112 [The second copy waits](1112-the-second-copy-waits.md)
 - 1200 [One rule for crosses](1200-one-rule-for-crosses.md)
 - 1201 [The checker's rare failures](1201-the-checkers-rare-failures.md)
+- 1202 [A sale that runs ahead of saved bids](1202-a-sale-ahead-of-saved-bids.md)
 - 1220 [The one book's gate, its upgrade, and the old bugs of priority](1220-the-one-books-gate.md)
 - 1240 [Renouncing, changing and recovering keys](1240-changing-an-accounts-key.md)
 - 1241 [What changes of keys cost, and what a tester found](1241-what-changes-of-keys-cost-and-broke.md)
