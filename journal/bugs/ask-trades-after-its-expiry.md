@@ -1,5 +1,7 @@
 # An ask's trade can be dated after its expiry
 
+**No bug** by D14 as it now stands, which was narrowed for this. The date can still be late.
+
 **Found by** a tester, on real peers. A proof now shows the pick. The trade's date is unchanged.
 
 **How it shows.** An ask is picked in time, but its certificate is dated at or after its signed expiry. That was 7 ms late in a plain run, and 407 and 449 ms with slow frames. Prices, sizes and balances are right, and the audit passes. It breaks D14, and the changelog's "none is dated after an expiry".

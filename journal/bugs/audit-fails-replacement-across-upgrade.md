@@ -1,5 +1,7 @@
 # A replacement that spanned the upgrade from format 1 failed the audit for good
 
+**Partly fixed.**
+
 **Found by** independent tests of the operator's tools (`ops-upgrade-refuses-replacement`) and of the ledger (`panel-audit-fails-replacement-across-upgrade`).
 
 **How it showed.** Under format 1 an ioc or fok replaced an offer, and its fill was open when the peers stopped. After the upgrade it was refused, and `audit` said "is refused, but has closed the order that it replaces".

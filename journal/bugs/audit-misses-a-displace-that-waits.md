@@ -1,6 +1,6 @@
 # The audit fails a sound history when a fence lapses behind a Displace
 
-**Fixed**, but for the case at the end.
+**Partly fixed.** The case at the end is left.
 
 **Found by** two runs of the outside checker on an overloaded machine.
 

@@ -1,6 +1,6 @@
 # A cancel of a refused order's id ended another order
 
-**Fixed,** in Python only for an order that has arrived.
+**Partly fixed:** in Python only for an order that has arrived.
 
 **Found by** an independent test of the answers.
 

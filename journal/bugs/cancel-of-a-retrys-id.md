@@ -1,6 +1,6 @@
 # A cancel of a retry's id left the order open
 
-**Fixed for a retry that its group has had,** and for any retry in the client that sent it. Another program must [cancel by client id](../912-cancelling-by-client-id.md) if the retry never arrived. The expected failure is `known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived`.
+**Partly fixed:** for a retry that its group has had, and for any retry in the client that sent it. Another program must [cancel by client id](../912-cancelling-by-client-id.md) if the retry never arrived. The expected failure is `known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived`.
 
 **Found by** reading, in an independent test of the clients.
 

@@ -1,6 +1,6 @@
 # A liar's cancel passes a sweep that a third group opens
 
-**Narrowed, and still open.** [A second reader](../1101-a-second-reading-of-the-cutover.md#not-acceptable) found it in seeds 56, 58 and 86 of `sim --fairness`, in one room with no delay.
+**Partly fixed.** [A second reader](../1101-a-second-reading-of-the-cutover.md#not-acceptable) found it in seeds 56, 58 and 86 of `sim --fairness`, in one room with no delay.
 
 **Cause.** A member of the sweep's home reads it as it opens, and cancels its own offer. The fence asks only the market's other group, so nothing makes that cancel wait for the home. We expected a race that only a delay could win. But in all three seeds both reached the keeper *in the same commit*, and the cancel went first only because its stream did. The sweep's Open was even the older.
 
@@ -23,4 +23,4 @@
 
 None would stop the liar from buying its own offer by a second account, which the manual admits. Only sealing each leg to its keeper would.
 
-**Tests.** In `market`, `one_book::sweeping::no_end_passes_a_third_homes_sweep_*`, and an expected failure for one commit later. That replaces the simulator's, which ran 400 seeds and would now fail only by luck. `sim --fairness` has four new rows for this scene, so a long run of it shows the rest.
+**Tests.** In `market`, `one_book::sweeping::no_end_passes_a_third_homes_sweep_*`, and for one commit later the expected failure `known_issue_with_no_delay_an_end_passes_a_third_homes_sweep_that_comes_a_commit_later`. That replaces the simulator's, which ran 400 seeds and would now fail only by luck. `sim --fairness` has four new rows for this scene, so a long run of it shows the rest.

@@ -1,6 +1,6 @@
 # Pages of candles lost trades
 
-**Fixed.**
+**Partly fixed:** not for trades from before format 6.
 
 **Found by** an independent test of the HTTP API.
 

@@ -1,6 +1,6 @@
 # A client id with its file's line ending paid again
 
-**Fixed.**
+**Partly fixed:** not for every id that formats 5 and 6 paid.
 
 **Found by** an independent test of the clients.
 

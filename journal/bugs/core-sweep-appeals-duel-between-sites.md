@@ -1,5 +1,7 @@
 # Between distant sites, a sweep's groups outbid each other past 10 s
 
+**Partly fixed.** On slower links than these, `known_issue_a_sweep_keeps_its_locks_too_long_if_a_hop_takes_650_ms` is expected to fail.
+
 **Found by** an independent test of the core (`sweep-appeals-duel-between-sites`).
 
 **How it showed.** The home of 12 sweeps was cut off, and their other three groups were a quorum. Offers stayed reserved for up to 10.2 s with round trips of 200 ms between peers, and for up to 32 s with 300 ms.

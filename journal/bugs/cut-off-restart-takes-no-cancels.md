@@ -1,5 +1,7 @@
 # A group that starts cut off after ten minutes takes no cancels
 
+**Partly fixed.**
+
 **Found by** a reading of the code.
 
 **How it showed.** It serves nothing until another group confirms its clocks, or its operators set `trust_clock`.

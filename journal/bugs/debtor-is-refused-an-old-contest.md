@@ -1,5 +1,7 @@
 # A debtor was refused an offer that sweeps fought over long ago
 
+**Partly fixed.**
+
 **Found by** reading [the costs of the abort budget](../405-a-debt-bars-only-contested-offers.md).
 
 **How it showed.** A firm with a debt from stale sweeps had a sweep with no rival refused as `abort_budget`.

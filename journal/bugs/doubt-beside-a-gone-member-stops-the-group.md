@@ -1,5 +1,7 @@
 # A member on a damaged disk signs nothing while another is gone
 
+**Open.**
+
 **Found by** a reading of the code.
 
 **How it showed.** Their group stays down until the absent member is back, or an operator deletes `doubt`. `status` says so.

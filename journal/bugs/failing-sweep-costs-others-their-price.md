@@ -1,5 +1,7 @@
 # A sweep that failed made others' orders pay more
 
+**Partly fixed.**
+
 **Found by** an independent reading of the rules.
 
 **How it showed.** A sweep tied the ask at 100 and failed in another group. An ioc that came meanwhile paid 101, or got nothing.

@@ -1,5 +1,7 @@
 # Peers and clients never connected over a long link
 
+**Fixed.**
+
 **Found by** reading every fixed timeout, and then running real TCP over links of 640 to 900 ms (`trials/far-tcp`). The usual delay between sites is added above TCP, so no test had ever dialled over a long link.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A gtc that misses another takes effect in parts
 
+**Fixed.**
+
 **Found by** the ledger's search for an instant exchange that explains a race.
 
 **How it shows.** In about 0.7% of races, a gtc takes some offers, claims again, and later orders come between.

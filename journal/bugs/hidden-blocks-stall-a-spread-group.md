@@ -1,5 +1,7 @@
 # A member that begins to hide its blocks stalls a spread group once
 
+**Open.**
+
 **Found by** timing takers under each lie in the simulator. **Still open.**
 
 **How it shows.** Between sites 80 ms apart, a member starts to show its blocks to one other only. Takers that are under way in the next half second wait up to 1,020 ms, against 429. All of them fill.

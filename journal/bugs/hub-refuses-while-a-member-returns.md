@@ -1,5 +1,7 @@
 # At the peak, a hub refused takers while a member came back
 
+**Open.**
+
 **Found by** one run on 40 two-core machines. **It is open.** The simulator [shows it close to capacity](../680-what-is-left-of-an-overload.md), in `known_issue_close_to_capacity_a_restart_costs_fills`.
 
 **How it showed.** A member of the busiest group lost power at about second 17. That refused nobody, and the median wait was back at 219 ms two seconds later.

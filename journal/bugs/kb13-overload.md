@@ -1,5 +1,7 @@
 # An overload held locks past 10 s, and outlasted its cause
 
+**Partly fixed.** [Entry 680](../680-what-is-left-of-an-overload.md) says what is left. In the simulator's `surge`, `known_issue_at_half_as_much_again_the_slowest_cancels_take_over_a_second`, `known_issue_at_three_times_refusals_take_over_a_second` and `at_three_times_its_best_a_network_goes_on_working_and_refuses_within_a_second` are expected to fail.
+
 **The fix below has since been replaced by [a window before signing](../310-a-window-before-signing.md).**
 
 ## Found

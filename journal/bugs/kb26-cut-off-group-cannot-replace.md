@@ -1,5 +1,7 @@
 # A group that was cut off could not replace even a known liar (KB26)
 
+**Partly fixed.**
+
 ## Found
 
 By design, when `member approve` began to ask the other groups (journal 195).

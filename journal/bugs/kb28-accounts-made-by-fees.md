@@ -1,5 +1,7 @@
 # Fees added accounts with no bond
 
+**Partly fixed.**
+
 **Found by** reading the code (part of KB28).
 
 **How it showed.** In the ledger's tests, a fee made a new account in a group whose free room was used up. Two accounts that trade with each other could add one for each trade, without end.

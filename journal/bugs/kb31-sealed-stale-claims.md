@@ -1,5 +1,7 @@
 # Sealed claims on an offer that was gone cost commits without end
 
+**Partly fixed.**
+
 **Found by** a reading of entry 157 (KB31). The tests of a stale claim's cost all sent plain claims, and the libraries seal theirs.
 
 **How it showed.** With the flood test's claims sealed, all 3,000 were ordered, and the live orders' p99 rose from 46 ms to 59, against a limit of a quarter more.

@@ -1,5 +1,7 @@
 # Checks that excused or missed faults (KB33)
 
+**Fixed.**
+
 **Found by** a reading of the simulator's checks, and a second reading of the model check.
 
 **How it showed.** A fault anywhere turned a check off everywhere, one liar passed at any score, and a planted bug was not found.

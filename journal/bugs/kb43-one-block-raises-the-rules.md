@@ -1,5 +1,7 @@
 # KB43: one block's word raised a group's rules
 
+**Partly fixed.**
+
 **Who found it.** A design review of dd38be1, by reading. No network is known to hold such a block.
 
 **How it would show.** A liar states rules 4 in a block while the group runs dd38be1, which clamps that to 3 and goes on. The next

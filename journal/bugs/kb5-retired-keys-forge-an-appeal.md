@@ -1,5 +1,7 @@
 # Retired keys could forge a sound group's part in an appeal (KB5)
 
+**Partly fixed.**
+
 ## Found
 
 By reading the code, as a known limit. A review of the design split KB5 into a forgery, which can be fixed, and a split, which cannot.

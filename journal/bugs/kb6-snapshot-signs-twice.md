@@ -1,6 +1,6 @@
 # A restored snapshot can sign a round twice
 
-KB6. **It is still open.**
+**Open.** It is KB6.
 
 ## Found
 

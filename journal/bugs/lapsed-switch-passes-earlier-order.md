@@ -1,5 +1,7 @@
 # A switch that is not renewed passes an earlier order
 
+**Fixed** in format 7, at the price that the last paragraph names.
+
 **Found by** reading the rule (J7), and then shown in the ledger's tests. It has no fix that keeps the switch's promise.
 
 **How it shows.** An ioc that is placed 2 ms before a switch is due finds the offer gone, in a market with a delay of 200 ms. So a maker that renews at the last moment has a last look at the orders of that moment, once in each period.

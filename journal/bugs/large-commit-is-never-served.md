@@ -1,5 +1,7 @@
 # A very large commit was never served
 
+**Partly fixed.**
+
 **Found by** an independent test under load.
 
 **How it showed.** `/v1/commits` said 503 for a commit of over 100 MB, so the audit never got past it.

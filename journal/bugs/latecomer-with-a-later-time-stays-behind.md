@@ -1,5 +1,7 @@
 # A latecomer that had staged a later time stays behind
 
+**Obsolete.**
+
 **Only from format 5 to 6.** Format 7 is not staged on release 0.5.0, and release 0.6.0 asks whenever it is idle.
 
 **Found by** an independent test of the operator's tools.

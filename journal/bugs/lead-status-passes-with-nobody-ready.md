@@ -1,5 +1,7 @@
 # `status` exits 0 while no member of a group is ready (not a fault)
 
+**No bug.**
+
 **Found by** a reading of the code.
 
 **How it shows.** On real peers, each member of BTC lost another file of history, and had no room to fetch it. `status` showed 0/4, said of each member what it lacked and to wipe no other, and exited 0. An order then filled.

@@ -1,5 +1,7 @@
 # A viewer of two makers in one fill gets one share at a time
 
+**No bug.**
+
 **This is no fault, and no code changed.**
 
 **Found by** reading [the fix for viewers](lead-viewer-is-refused-a-fill-it-lists.md), which serves a fetch as the first owner that has granted the key.

@@ -1,5 +1,7 @@
 # After one handover, each old header needs a voucher
 
+**Open.**
+
 **Found by** an independent test on real peers. It is a cost, and every answer was right. **Still open.**
 
 **How it shows.** One working member of a group was replaced. Python's `fetch_order` for an order with 1,500 earlier fills then took 19 s, where it had taken 0.8 s. The command line's statement went from 0.3 to 5.8 s.

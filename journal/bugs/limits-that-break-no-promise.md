@@ -13,3 +13,5 @@
 | A broker can repeat a private read while its pass lasts. | A client's pass allows one question, for two minutes at most. | That is the promise. Each repeat gets a fresh answer, so the broker sees that balance change for that long. A repeat is also how an honest broker gets past a silent member or a lost answer, and members cannot tell the two apart. It learns of no other question or account. |
 | Past 256 small payments in a day, tiny ones [show as one sum](../257-dust-and-its-payers.md). | Assets are conserved, a statement adds up, and every withdrawal names its payer. | The sum is exact and paid at once. A withdrawal or a payment with a memo is refused, never pooled, so whoever must be known by its payment is. The payer's certificate names both. Listing all would let a stranger lengthen anyone's history without bound. |
 | A stranger with many addresses can use a broker's whole share. | In an overload heavy senders give way first, and cancels last. | Many light senders are what a busy day looks like, since the network has no operator to admit traders. The result is a refusal that says so, and another broker can be used. No answer is wrong. [Three particular floods](kb30-floods-that-are-not-found.md) stay open. |
+
+The first two have expected failures in `market`: `known_issue_a_key_that_cannot_transfer_trades_the_funds_to_its_thief` and `known_issue_an_owners_key_cannot_be_revoked`.

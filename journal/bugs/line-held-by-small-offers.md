@@ -1,5 +1,7 @@
 # Two keys can hold up a side of a market
 
+**Fixed.**
+
 One key rests thousands of one-lot offers, and the other takes them in one order. With round trips of 400 ms, 9,000 offers get another trader's ioc refused as `contended`. Makers' cancels wait behind that line too.
 
 **Cause.** An order keeps its place between its fills (C11), and has 1,024 trades in each round trip. [242](../242-limits-of-priority.md) has the options.

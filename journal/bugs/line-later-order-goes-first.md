@@ -1,5 +1,7 @@
 # A later order went before a claim that waited
 
+**Fixed.**
+
 **How it showed.** With no fault, the claim that waited got a worse price or less.
 
 | What went first | Cause | Fix | Test in `market` `overtaking` |

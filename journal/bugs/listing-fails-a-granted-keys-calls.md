@@ -1,5 +1,7 @@
 # A new asset failed every granted key's calls over all assets
 
+**Partly fixed.**
+
 **How it showed.** A grant is for one group. So once an asset had joined, a bot's cancel-all, switch and balances raised errors that did not name it. A FIX mass cancel that had nothing to close was rejected.
 CCXT's `watch_balance` never took in a new asset, with any key.
 

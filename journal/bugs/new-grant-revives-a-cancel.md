@@ -1,6 +1,6 @@
 # A new grant revived a cancel that its revocation had barred
 
-**Fixed,** as far as a request can show when it was signed.
+**Partly fixed:** as far as a request can show when it was signed.
 
 **Found by** a review of [entry 550](../550-what-a-revocation-bars.md), which had made cancels an exception.
 

@@ -1,6 +1,6 @@
 # One request of format 7 kept every older broker from serving its account
 
-**The wrong answers are fixed.** One read still fails, since released brokers cannot be changed.
+**Partly fixed.** The wrong answers are gone. One read still fails, since released brokers cannot be changed.
 
 **Found by** an independent test of the upgrade from format 6, on real peers.
 
@@ -26,4 +26,4 @@ Now an upgraded member or broker says that it is busy, in place of sending such 
 
 **What is open.** A caller that has only brokers of format 6 gets no history of that account past that commit. It is told so: `overloaded`, or in Python `Unavailable`. Such a caller cannot have signed the request itself.
 
-**Tests.** `history_that_an_older_broker_cannot_read_is_had_from_its_group`, the end of `what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_cancel`, and Python's `test_staggered.py`, which has the expected failure. Its `test_nor_is_it_denied_over_bare_http` got `not_found` without the fix.
+**Tests.** `history_that_an_older_broker_cannot_read_is_had_from_its_group`, the end of `what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_cancel`, and Python's `test_staggered.py`, which has the expected failure `test_known_issue_old_brokers_serve_an_order_that_inherits`. Its `test_nor_is_it_denied_over_bare_http` got `not_found` without the fix.

@@ -1,5 +1,7 @@
 # A group can change its members only 256 times
 
+**Open.**
+
 **Found by** a reading of the code.
 
 **How it showed.** `member approve` then refuses, even for a liar's seat.

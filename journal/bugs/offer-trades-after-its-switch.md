@@ -1,5 +1,7 @@
 # An offer trades for a while after its switch was due
 
+**Open.**
+
 **Found by** porting format 6's tests of switches ([1000](../1000-one-matching.md)). It is open.
 
 **How it shows.** An ioc that is placed just after a maker's switch was due still takes the maker's offer.

@@ -1,6 +1,6 @@
 # History from before format 5 keeps its faults
 
-**It is open.** It was found by reading what earlier fixes had left.
+**Open.** It was found by reading what earlier fixes had left.
 
 | What old history shows | Why it stays |
 |---|---|

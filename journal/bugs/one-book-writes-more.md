@@ -1,5 +1,7 @@
 # The one book writes more, and so carries less where bytes are the limit
 
+**Open.**
+
 **Found by** the simulator's tests of costs and of overload, when the one book became the only matching. It is open.
 
 **How it shows.** The simulator's slow processors pay for each byte that they receive, and four times as much for each that they store. No cause but bytes counts there, so it says nothing of real hosts.
@@ -27,3 +29,5 @@
 | `surge::at_half_as_much_again_*` | Cancels may take 2 s. Their old limit of 1 s is expected to fail. |
 
 Two expected failures of `surge` pass at the new speed. At the old one, that of too few fills still fails, and by more. But in three runs of other builds and rates, an order took 511 to 675 ms two seconds after a surge.
+
+The expected failures at the old speeds are `known_issue_a_network_refuses_orders_at_a_load_that_format_6_carried`, `known_issue_600_actions_a_second_are_not_carried` and `known_issue_the_speed_that_carried_the_load_in_format_6_costs_fills`.

@@ -1,5 +1,7 @@
 # ops-absent-archive-skips-trades: an honest member denied history that it could not read
 
+**Partly fixed.**
+
 **Who found it.** A second independent test of the operator's tools, with a stand-in for a network share.
 
 **How it showed.** With the one keeper's archive away for 3 s, `trades --after` said that five of six trades were no longer kept, and gave a `next`

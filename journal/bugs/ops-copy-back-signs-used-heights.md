@@ -1,5 +1,7 @@
 # Members signed other commits at heights of their own history
 
+**Partly fixed.**
+
 ## Found
 
 By an independent test of the operator's tools, with the script `ops-copy-back-undoes-trades`. The choice of log files is that bug's other half.

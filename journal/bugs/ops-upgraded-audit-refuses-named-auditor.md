@@ -1,5 +1,7 @@
 # ops-upgraded-audit-refuses-named-auditor: an older network's opening balances come only whole (no fix)
 
+**Open.**
+
 **Who found it.** A second independent test of the operator's tools.
 
 **How it showed.** On a network founded before format 3, an auditor whom all BTC custodians had named was told that three must name it.

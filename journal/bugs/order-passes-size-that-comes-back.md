@@ -1,5 +1,7 @@
 # An order passes size whose fill then aborts
 
+**Open.**
+
 **Found by** an independent reading of the rules. It is open.
 
 **How it shows.** A claim is granted the ask at 100, and a cut aborts its fill. An ioc that came meanwhile has paid 101.

@@ -1,5 +1,7 @@
 # An order lost its turn behind a post-only order of its request
 
+**Fixed.**
+
 **Found by** an independent reading of the rules.
 
 **How it showed.** A request had a post-only order that crossed, and then an ioc. Another trader's later ioc had the offer.

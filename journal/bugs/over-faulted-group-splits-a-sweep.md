@@ -19,3 +19,5 @@
 But one that holds it must still follow a sound group that aborted before holding it. So each mark needs the signed marks that led to it, and each sweep more rounds before it settles, as in Dolev and Strong's broadcast. That is a new agreement, and was not built. No proof rules it out.
 
 **Tests.** In `commit`'s `sound_legs`, `known_issue_a_false_decision_aborts_one_sound_leg_of_a_certified_sweep` and `known_issue_a_false_mark_aborts_one_sound_leg_of_a_certified_sweep_in_a_partition` are expected to fail.
+
+Such a group can also delay an appeal, within the bound of P4: `known_issue_an_over_faulted_partner_delays_an_appeal`.

@@ -1,5 +1,7 @@
 # An own offer that an answer lists as ending outlived an upgrade
 
+**Fixed.**
+
 It could first have shown from format 7 to the next, since no book outlives an upgrade.
 
 **Cause.** Three kinds of word were lost with the book:

@@ -1,5 +1,7 @@
 # Two sweeps of one owner wait for each other
 
+**Fixed.**
+
 **[Since fixed](own-sweeps-deadlock.md).** They deadlock for a second, and hold their offers meanwhile. Then one fills, and both answers are true.
 
 **Found by** the simulator, at seed 7209697, with no fault. On `cdc15e2d` a racer waits 1,065 ms. It was not tried on real peers.

@@ -1,5 +1,7 @@
 # The page erased an unseen answer, misnamed a late fill, and gave a false deadline
 
+**Fixed.**
+
 **Found by** an independent test in Chromium, with two members of the paying group paused and a reload while an order was being sent.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # Wrong clocks at a start threw a group's time ahead
 
+**Partly fixed.**
+
 ## Found
 
 KB18 was read from the code. An independent test of the panel showed it, with the script `panel-kb18-group-time-thrown-ahead`.

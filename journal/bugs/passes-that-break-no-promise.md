@@ -1,5 +1,7 @@
 # Five passes that were argued to break no promise
 
+**No bug.**
+
 **Found by** an independent reading of the rules.
 
 Three promises could be at stake. Claims on an offer resolve in the order that its group certifies (the brief, C1). Trades are those of an instant exchange that got each order between its sending and its answer (M). And no member reads an order before its place is fixed (J).

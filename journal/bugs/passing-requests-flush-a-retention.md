@@ -1,6 +1,6 @@
 # A flood that history drops anyway pushes out what it should keep
 
-**Fixed for keys with no funds.** A key with funds cannot be told from a busy trader.
+**Partly fixed:** for keys with no funds. A key with funds cannot be told from a busy trader.
 
 **Found by** an independent check of format 6, in which one liar wrote 3.6 MB a second into an honest member's history for 90 s.
 

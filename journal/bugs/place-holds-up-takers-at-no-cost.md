@@ -1,5 +1,7 @@
 # A replacement that never trades can hold up later takers
 
+**Partly fixed.**
+
 **Found by** reading the rule (J7, J9), and then shown in the ledger's tests.
 
 **How it shows.** A maker sends a cancel-all, and then replaces one of the offers that this ends by an order that crosses. A later ioc waits for the delay. The replacement is then refused, so its owner has paid nothing and can repeat this.

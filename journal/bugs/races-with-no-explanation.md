@@ -1,5 +1,7 @@
 # Three races had no explanation
 
+**Fixed.**
+
 **Found by** the ledger's search for an instant exchange ([601](../601-pairing-by-escrow.md)).
 
 | Seeds | How it showed | Cause | Fix |

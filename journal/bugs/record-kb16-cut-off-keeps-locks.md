@@ -1,5 +1,7 @@
 # A group that is cut off keeps its locks (KB16)
 
+**Open.**
+
 ## Found
 
 By design (journal 145). An independent test showed it with the script `record-kb16-cut-off-keeps-locks`.

@@ -1,5 +1,7 @@
 # Brokers never left a member that dropped only seals
 
+**Partly fixed.**
+
 **Found by** timing takers under each lie in the simulator. Their p99 was three to four times as long, for as long as the lie lasted.
 
 **Cause.** The client's second copy, by another broker, is ordered before the first broker's timeout. The liar then passes on that answer, so its route looks sound.

@@ -1,5 +1,7 @@
 # A broker with no seat does not serve the opening balances
 
+**Open.**
+
 **Found by** a reading of the manual, which says that it serves the whole API.
 
 **How it shows.** With only the genesis file, it answers `/v1/opening` with `unavailable`. A custodian that has only its own asset's part likewise refuses another's.

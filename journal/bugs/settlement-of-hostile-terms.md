@@ -1,5 +1,7 @@
 # Settlement asserts on terms from another group: no input found
 
+**No bug.**
+
 ## Found
 
 By a review of the design, which read the asserts and subtractions in `market/src/settlement` and asked for a fuzz.

@@ -1,5 +1,7 @@
 # Format 3's FIX gateway goes silent at its first share
 
+**Obsolete,** since no peer serves a client of format 3 any more. Its expected failure went with that code.
+
 **It now stops with an error, but only after up to a minute.**
 
 **Found by** an independent test of [makers' shares](api-maker-sees-other-makers.md) (`shares-old-fix-gateway-goes-silent`, `shares-old-prove-blames-the-history`).

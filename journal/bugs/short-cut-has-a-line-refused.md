@@ -1,5 +1,7 @@
 # A short cut has takers refused
 
+**Open.**
+
 **Found by** the loads of [415](../415-how-long-a-match-heeds-a-claim.md). It is open.
 
 **How it shows.** A busy group hears nothing for 1.5 s, and 357 of 2,169 takers fail. With 1.1 s none does.

@@ -1,6 +1,6 @@
 # A sweep's last attempt leaves no time for an appeal
 
-**Fixed on quick links, and open on slow ones.** The trader's answer and escrow waited 11.7 s, against a limit of 10. No one attempt took over 3.2 s at its home.
+**Partly fixed:** on quick links, and not on slow ones. The trader's answer and escrow waited 11.7 s, against a limit of 10. No one attempt took over 3.2 s at its home.
 
 **Found by** the simulator, at seed 7111086, in [20,000 fresh ones](../463-the-last-seeds.md). One of the sweep's four groups forges with all its keys.
 

@@ -1,6 +1,6 @@
 # A sound order is refused as `superseded` just after another program's refusal
 
-**The wrong answer is fixed in format 5.** The last section says how.
+**Partly fixed.** The wrong answer went in format 5. The last section says how.
 
 **Found by** an independent test of the fixes to the clients (`sound-order-superseded-after-refusal`). It came with [the fix](lead-ccxt-rejected-retry-then-trades.md) that was being tested.
 
@@ -27,4 +27,4 @@ Within one return trip no rule can tell the two tries apart, for the reason abov
 ## What stays open
 
 The refusal itself. Both ways to spare such a try were built, and each placed an order twice in 5 runs of 5. [Entry 732](../732-sparing-a-barred-try.md) has the proof that any must.
-The expected failure is `known_issue_a_try_that_follows_a_refusal_within_one_trip_is_refused`.
+The expected failures are `known_issue_a_try_that_follows_a_refusal_within_one_trip_is_refused` and `known_issue_a_refusal_bars_a_later_try_that_has_not_heard_of_it`.

@@ -1,5 +1,7 @@
 # Millions of offers that expired together aborted takers
 
+**Partly fixed.**
+
 **Found by** reading the code (KB21), and shown by an independent test under load (`stress-kb21-mass-expiry`).
 
 **How it showed.** Three million offers expired in front of a taker, between sites 150 ms apart. 27 of 230 takers got `fill_aborted`.

@@ -1,5 +1,7 @@
 # A slow denial, and fees for a closed reserve
 
+**No bug.**
+
 Both are leads from independent tests. They were judged by reading, and not run.
 
 ## A denied private read waits 30 s beside a paused broker

@@ -1,5 +1,7 @@
 # Founders that split between two numbers barred the symbol
 
+**Partly fixed.**
+
 **Found by** a reading of the fix for [a split under one number](../591-giving-up-a-group-number.md).
 
 **How it showed.** Two founders of four approved TIN as group 4, and two as group 5. Neither joined, and nobody could approve the other file.

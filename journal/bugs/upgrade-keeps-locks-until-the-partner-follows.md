@@ -1,6 +1,6 @@
 # A fill that crossed an upgrade kept its locks until its partner had upgraded
 
-**Fixed for fills of format 6 and later,** which [go on with their panel](../901-a-panel-that-outlasts-formats.md). Two cases are open for those of formats 4 and 5, whose networks now upgrade with a stop.
+**Partly fixed:** for fills of format 6 and later, which [go on with their panel](../901-a-panel-that-outlasts-formats.md). Two cases are open for those of formats 4 and 5, whose networks now upgrade with a stop.
 
 **Found by** reading the upgrade's limits, and then shown on real peers by an independent test.
 

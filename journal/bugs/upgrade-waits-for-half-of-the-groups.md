@@ -1,5 +1,7 @@
 # Groups that had upgraded served no client until over half had
 
+**Partly fixed.**
+
 **Found by** an independent test of the upgrade to format 5, on real peers.
 
 **How it showed.** Half of the groups switched, and the rest were late. A broker of an upgraded group answered 503 `members unconfirmed`, and only cancels ran.

@@ -1,5 +1,7 @@
 # An order that waits with no place can be passed
 
+**Open.**
+
 **Found by** reading the rule (J7, J9), and then shown in the ledger's tests.
 
 **How it shows.** A sweep of two legs waits for the funds that its owner's cancel frees. A later ioc takes its bid meanwhile. With one leg it keeps a place, and fills.

@@ -1,5 +1,7 @@
 # Two waits for sweeps ended at the wrong time
 
+**Fixed.**
+
 **Found by** the outside checker, at `d4883830`: `run --assets 4 --one-liar --operators --delay-ms 25 --rate 8 --seed 71 --seconds 110`. Both are fixed. The checker was not changed.
 
 **An order gave up too soon** ("sweeps hide nothing", 9 times). The five that it printed passed picks that were 2,023 to 2,188 ms old. The wait was a star's deadline (F8), which is 2.25 s only by default. That run drew `appeal_after_ms` equal to `fill_deadline_ms`, so the wait did not outlast the sweep's deadline, as D15 says. It is now at least 250 ms longer than that. Test: `a_pick_is_awaited_past_its_sweeps_deadline_however_soon_appeals_begin`.

@@ -1,6 +1,6 @@
 # Another program's switch misses an asset that has joined since
 
-**Fixed**, but for the cases at the end.
+**Partly fixed.** The cases at the end are left.
 
 **Found by** reading [entry 393](../393-calls-over-all-assets.md), and then shown on real peers.
 
