@@ -102,6 +102,7 @@ It was reported, and breaks no promise.
 - [A cancel by client id bars a try in another market](named-cancel-bars-another-markets-try.md)
 - [Two doubts about transfers from older releases](old-transfer-ids-that-are-no-bug.md)
 - [Five passes that were argued to break no promise](passes-that-break-no-promise.md)
+- [Settlement asserts on terms from another group: no input found](settlement-of-hostile-terms.md)
 - [A slow denial, and fees for a closed reserve](two-leads-that-are-no-bugs.md)
 
 ## Obsolete
@@ -725,7 +726,6 @@ A file may still note a small limit of its fix.
 - [A seatless broker with a slow clock called a good pass bad](seatless-relay-goes-by-own-clock.md)
 - [An edit of an unanswered edit ignored earlier fills](second-edit-ignores-fills.md)
 - [Files from HTTP and Python lacked an added asset's charter](served-files-lack-a-charter.md)
-- [Settlement asserts on terms from another group: no input found](settlement-of-hostile-terms.md)
 - [A reader of whole commits counted shared trades twice](shares-counted-twice-in-commits.md)
 - [One short disk beside a far member stopped new business](short-disk-beside-a-far-member.md)
 - [One faulty member could have its group begin format 7 from the short export](short-export-is-taken.md)
