@@ -108,8 +108,8 @@ each time the retired members gave a certified read before the command line was 
 | Run | Commit | Network | Faults applied | Actions | Fills |
 |---|---|---|---|---|---|
 | A | d2efed9 | Three networks of 40 peers, each on 4 two-core machines for 740 s, with `--checkpoint-kib 256`; clients on a machine of their own, seeds 9701 to 9703 | On each, after 70 s of calm: a power cut of one machine, another that lost its disk, two of all machines; a machine cut off, and cut off one way; a 2-2 split; 3% packet loss on all; a slow disk; a 30 s pause; one clock 5 minutes back for 20 s; all clocks 3 minutes back for 25 s, and a minute ahead for 20 s | 417,836 | 79,734 |
-| B | d2efed9 | 240 peers on 40 two-core machines [at peak load](../docs/promises.md#beside-the-peak-load), three times, with trace seeds 9711 to 9713; clients trade for 100 s on a machine of their own | One in each: a machine killed; 2% of peers paused for 30 s; a disk lost in every group | 48,613 | 10,266 |
-| C | d2efed9 | 20 peers on one shared machine; `run` with seeds 9601 to 9609 for 150 s, two of them with checkpoints every 64 or 256 KiB, and 9610 to 9614 for 80 s | [Every kind](../docs/promises.md#on-one-machine), with `--one-liar`, in the first eight; none in 9609, which was `--calm`; one [step of the clocks](../docs/promises.md#steps-of-the-clocks) of each kind in the last five | 583,602 | 299,992 |
+| B | d2efed9 | 240 peers on 40 two-core machines [at peak load](../docs/checker.md#beside-the-peak-load), three times, with trace seeds 9711 to 9713; clients trade for 100 s on a machine of their own | One in each: a machine killed; 2% of peers paused for 30 s; a disk lost in every group | 48,613 | 10,266 |
+| C | d2efed9 | 20 peers on one shared machine; `run` with seeds 9601 to 9609 for 150 s, two of them with checkpoints every 64 or 256 KiB, and 9610 to 9614 for 80 s | [Every kind](../docs/checker.md#on-one-machine), with `--one-liar`, in the first eight; none in 9609, which was `--calm`; one [step of the clocks](../docs/checker.md#steps-of-the-clocks) of each kind in the last five | 583,602 | 299,992 |
 
 Run A's outages were the power cuts of all machines, the split, and the 25 and 20 s in which all clocks were wrong. Over 70 s of calm
 followed each of those two steps, and no fill was aborted or refused as out of reach during or after them.

@@ -1,6 +1,6 @@
 # The outside check of format 3
 
-Two passes of [the checker](../docs/promises.md), on one shared machine with 32 cores and a load average of 25 to 140. The second pass is in [the manual](../docs/promises.md#results).
+Two passes of [the checker](../docs/promises.md), on one shared machine with 32 cores and a load average of 25 to 140. The second pass is in [the manual](../docs/checker.md#results).
 They found one fault in the product and two in checks.
 
 ## The first pass

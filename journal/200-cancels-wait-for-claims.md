@@ -13,7 +13,7 @@
 The request runs before any newer one, so its ids cannot be used to void it. A liar can make cancels wait 50 ms by always saying that it has more.
 The price: a request with a cancel in it waits whole, and so do its owner's later plain requests. A maker's crossing quote can therefore be a wave late.
 
-[The manual](../docs/fairness.md#measured) has the results. The rule also cut the tip-off's wins from 71% to 16%, but did not close it. So founding gives each market a delay.
+[The manual](../docs/fairness.md#how-this-is-tested) has the results. The rule also cut the tip-off's wins from 71% to 16%, but did not close it. So founding gives each market a delay.
 
 ## What went wrong
 

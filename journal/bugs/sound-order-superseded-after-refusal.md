@@ -15,7 +15,7 @@ With `prepare --time`, no `--seen` and a clock 5 s slow, every try is refused fo
 - A client that signs again by itself does the same. The refusal does not say when the other try was made, so the client cannot tell whether its own call came first. If its program was paused and another took over, that one has been told that nothing ran, and may have placed the order under another id.
 - A read before every named action would close the gap for the libraries, but adds a round trip to each, and does nothing for an offline signer.
 
-Only the program knows whether it still wants the action, so [the manual](../../docs/trading.md#running-a-command-again) leaves the retry to it.
+Only the program knows whether it still wants the action, so [the manual](../../docs/retries.md#client-ids) leaves the retry to it.
 
 ## Format 5
 
