@@ -27,7 +27,7 @@ the book's being in two halves, and quicker commits alone will not halve it. Ent
 | Three sites, 80 ms apart | 524 / 605 | 709 / 1,147 | 237 / 507 | 330 / 769 | 602 to 1,188 |
 
 The peers use 6 to 7% more processor time, and 1 to 5% more disk. Every action was answered and every audit passed, and under 0.1% of takers were refused by either. On a busy host, format 4's p99 in one room has been as bad as 182, against 99.
-[The changelog](../CHANGELOG.md#what-the-fixes-cost) says which fixes cost what.
+[Entry 1446](1446-what-formats-1-to-6-fixed.md#what-the-fixes-cost) says which fixes cost what.
 
 ```sh
 harbourline replay gen:seed=94001,assets=12,traders=200000,resting=50000,rate=12000,fills=2700,seconds=10 --dir run --report report.json
