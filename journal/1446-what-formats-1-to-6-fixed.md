@@ -152,7 +152,7 @@ In a fenced market a cancel takes 1 s while the other group is down. Reading an 
 | A wiped or new member | `ready` waits for history that another holds and is slow to give, or for 5 minutes if it cannot read it | [The last copy could be lost](bugs/ops-thin-link-never-gets-history.md) |
 | A fill with several makers, where accounts are private | About twice the bytes, and a search in the other group for a maker's certificate | [Makers saw each other](bugs/api-maker-sees-other-makers.md) |
 | A group whose commits are slow | It orders as little as an eighth as much in each | [Overload held escrow](bugs/kb13-overload.md) |
-| An action that is signed just after another program's refusal under its client id | It may be [refused as `superseded`](bugs/sound-order-superseded-after-refusal.md). If you still want it, [sign it again](../docs/trading.md#running-a-command-again) under that id | [A try traded after its retry was refused](bugs/lead-ccxt-rejected-retry-then-trades.md) |
+| An action that is signed just after another program's refusal under its client id | It may be [refused as `superseded`](bugs/sound-order-superseded-after-refusal.md). If you still want it, [sign it again](../docs/retries.md#client-ids) under that id | [A try traded after its retry was refused](bugs/lead-ccxt-rejected-retry-then-trades.md) |
 | A handover | One checkpoint | [Retired keys could capture a member](bugs/order-rival-checkpoint-captures-a-member.md) |
 
 ## Format 2
