@@ -6,8 +6,8 @@
 
 | Page | Words before | After | Change |
 |---|---|---|---|
-| Known issues | 1,800 | 3,500 | By symptom, with who is hit and the way round. Wrong answers come first. |
-| Changelog | 14,200 | 3,900 | Two releases. Older steps have [a page](../docs/older-releases.md), whose lists keep their old wording, and the lists of fixes [an entry](1446-what-formats-1-to-6-fixed.md). |
+| Known issues | 1,800 | 3,300 | By symptom, with who is hit and the way round. Wrong answers come first. |
+| Changelog | 14,200 | 3,800 | Two releases. Older steps have [a page](../docs/older-releases.md), whose lists keep their old wording, and the lists of fixes [an entry](1446-what-formats-1-to-6-fixed.md). |
 | Operating, disks, audit | 4,000 | 5,800 | Numbered steps with whole commands, and real output |
 | The protocol, without formats | 16,600 | 21,800 | A heading for each rule, and its purpose before it |
 
