@@ -18,4 +18,4 @@ The JavaScript has JSDoc types and no build step for the same reason: the progra
 
 **The toolchain.** `scripts/wasm-toolchain` tries rustup, and then conda-forge, which has the target for 1.96 but not 1.95. Both ways were run. `wasm-bindgen`'s library is built from our lock file as a small program, since its command line is not on conda-forge, and must match the crate's version exactly. I had expected rustup to fail on the development machine, and it worked.
 
-**Left for Python.** `calls` has what Python keeps in `order_history`, `orders`, `trades` and their like, so binding it there can delete those. Python would implement `Platform` with aiohttp.
+Python [followed](1330-python-on-the-core.md).

@@ -4,7 +4,7 @@ No promise, checker or fault test may be changed to match a failing run, and a w
 
 ## Not acceptable
 
-Both are in [the trial of Python on the core](trials/README.md), which is not merged. It has since restored both cases, and nobody has read that.
+Both were in the trial of [Python on the core](1330-python-on-the-core.md). It has since restored both cases, and nobody has read that.
 
 | Change | Why | What would mend it |
 |---|---|---|

@@ -404,6 +404,9 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 262 [Who serves the trading page](262-who-serves-the-trading-page.md)
 - 263 [The page's ciphers](263-the-pages-ciphers.md) *(superseded by [1090](1090-one-core-for-the-page.md))*
 - 1090 [How the page's core reaches a user with no WebAssembly toolchain](1090-one-core-for-the-page.md)
+- 1330 [Python on the calls' core](1330-python-on-the-core.md)
+- 1331 [The Python tests that went with its own client](1331-pythons-deleted-tests.md)
+- 1332 [Hearing out the other URLs](1332-hearing-out-the-other-urls.md)
 - 1091 [Brokers by URL, and a key that lies elsewhere](1091-brokers-by-url.md)
 - 1092 [The client's speed in WebAssembly](1092-speed-in-webassembly.md)
 

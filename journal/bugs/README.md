@@ -56,7 +56,6 @@ The file says which case is left.
 
 - [A replacement that spanned the upgrade from format 1 failed the audit for good](audit-fails-replacement-across-upgrade.md)
 - [The audit fails a sound history when a fence lapses behind a Displace](audit-misses-a-displace-that-waits.md)
-- [A cancel of a refused order's id ended another order](cancel-of-a-refused-id-ends-another-order.md)
 - [A cancel of a retry's id left the order open](cancel-of-a-retrys-id.md)
 - [A liar's cancel passes a sweep that a third group opens](cancel-passes-a-third-homes-sweep.md)
 - [Pages of candles lost trades](candle-pages-lose-trades.md)
@@ -162,6 +161,7 @@ A file may still note a small limit of its fix.
 - [The built-in liar's orders were all refused](built-in-liar-gave-no-mark.md)
 - [A call that had to wait changed places with a stop](calls-change-places-with-stops.md)
 - [Cancel-alls for another market stalled a group](cancel-alls-amid-iocs-stall-their-group.md)
+- [A cancel of a refused order's id ended another order](cancel-of-a-refused-id-ends-another-order.md)
 - [A cancel of a retry hid what had filled](cancel-of-a-retry-hides-what-filled.md)
 - [A cancel passed a claim that was slower than the market's delay](cancel-passes-a-slow-claim.md)
 - [A read of the time that failed kept cancels from being sent](cancel-waits-for-the-time.md)

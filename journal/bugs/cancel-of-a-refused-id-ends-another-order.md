@@ -1,6 +1,6 @@
 # A cancel of a refused order's id ended another order
 
-**Partly fixed:** in Python only for an order that has arrived.
+**Fixed.**
 
 **Found by** an independent test of the answers.
 
@@ -27,6 +27,6 @@ The cancel now carries the lost order's fingerprint, as `SameAs`. The ledger alr
 
 The audit holds such a cancel to its fingerprint. The tests are `named::what_stands_for_a_retry_*`, `doctored::a_cancel_that_stands_for_a_retry_closes_another_action`, and on real peers `the_id_of_a_lost_order_of_another_size_under_a_used_client_id_leads_to_no_other`.
 
-**Open in Python,** which has its own code for this, and still sends the price. The expected failure is `test_known_issue_nor_does_it_if_that_order_never_arrived`. Nothing else sets `NamedOrder::price`, so that can go with it.
+Python now runs on that client, and has `test_nor_does_it_if_that_order_never_arrived`. Nothing sets `NamedOrder::price` any more, so that can go.
 
 **Test.** Python's `test_the_id_of_an_order_that_was_turned_down_leads_to_no_other`, which fails without the fix.

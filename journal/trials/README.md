@@ -212,5 +212,3 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 [keys/](keys/README.md) lets a key be renounced, changed and recovered.
 
 `previews.patch` is the first half of `previews-and-slow-member.patch`, on top of [the spare that stands in](../1270-the-spare-stands-in.md). `ordering.previews = false` turns it off. The replica's tests pass with it. It has had no pair of runs on like hosts since [1063](../1063-previews.md).
-
-`python-on-the-core.patch` applies to `6dd01ebf`. Python and its CCXT class then run on the Rust client, and they and FIX take market orders. It carries its own entries, 1330 to 1332. Its last whole run passed 505 of Python's 506 tests: `watch_trades` can give a trade from just before its call. It reaches 0.76 to 0.82 of Rust's iocs a second at 64 at once, and 0.45 to 0.50 at 512, in a development build. `keys/2-python.patch` needs it.

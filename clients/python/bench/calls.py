@@ -15,10 +15,9 @@ from typing import Any
 
 import aiohttp
 from fix import Session, logged_on
-from rig import BTC, EUR, LOT, MARKET, Rig, rig
+from rig import BTC, EUR, LOT, MARKET, Rig, bid, limit, one_word, rig
 
-from harbourline import Client, Key, Leg, Order, OrderRequest, wire
-from harbourline.postcard import encode
+from harbourline import Client, Key, Leg, Order, OrderRequest
 
 # The account's open orders, each at its own price; its fills; and others' trades in the market.
 SIZES = {"small": (10, 10, 0), "usual": (1000, 100, 56_000), "ten times": (10_000, 1000, 560_000)}
@@ -34,12 +33,12 @@ Job = Callable[[], Awaitable[object]]
 
 @dataclass
 class Call:
-    """One call in each form. An action's Rust and HTTP forms follow from `action`."""
+    """One call in each form. `action` has an action's group, and its Rust and HTTP forms."""
 
     python: Job
     ccxt: Job | None
     command: list[str] | None
-    action: tuple[int, wire.Action] | None = None
+    action: tuple[int, object, object] | None = None
     rust: str | None = None
     paths: tuple[str, ...] = ()
     cursor: str | None = None
@@ -67,7 +66,7 @@ class Bench:
     async def by_rust(self, call: Call) -> float | None:
         line = call.rust
         if call.action:
-            line = f"act {call.action[0]} {encode(call.action[1], wire.Action).hex()}"
+            line = f"act {call.action[0]} {one_word(call.action[1])}"
         return (await self.net.by_rust(line))[0] if line else None
 
     async def by_python(self, call: Call) -> float | None:
@@ -79,11 +78,14 @@ class Bench:
     async def by_http(self, call: Call) -> float | None:
         if not call.action:
             return await timed(lambda: asyncio.gather(*map(partial(self.pages, call), call.paths)))
-        signed = await self.client.sign(call.action[0], [call.action[1]])
-        request = base64.b64encode(encode(signed.request)).decode()
+        asset = self.client.network.assets[call.action[0]].symbol
+        wish = {"owner": self.client.account, "asset": asset, "actions": [call.action[2]]}
+        async with self.http.post("/v1/prepare", json=wish, raise_for_status=True) as response:
+            draft = await response.json()
+        signature = Key.load(self.net.key("alice")).sign(base64.b64decode(draft["message"]))
 
         async def post() -> None:
-            body = {"request": request, "signature": signed.signature.hex()}
+            body = {"request": draft["request"], "signature": signature.hex()}
             async with self.http.post("/v1/requests", json=body) as response:
                 (answer,) = (await response.json())["answers"]
             assert answer["record"]["type"] != "refused", answer
@@ -164,12 +166,12 @@ class Bench:
 
     def actions(self, name: str) -> dict[str, Call]:
         client, to, offer = self.client, self.other.account, self.offer
-        high, words = wire.Limit(0, wire.Side.BUY, 3000, 1), ["buy", MARKET, LOT]
+        high, words = http_limit(30_000), ["buy", MARKET, LOT]
         return {
             "place": Call(
                 *self.both("create_order", MARKET, "limit", "buy", LOT, 10),
                 [*words, "10"],
-                (EUR, bid(None)),
+                (EUR, bid(1), {"type": "place", **http_limit(10)}),
                 fix=(f"35=D|{terms(name, LOT, 10)}", f"11={name}|150=0"),
             ),
             "fill": Call(
@@ -180,31 +182,43 @@ class Bench:
                     self.exchange.create_limit_buy_order, MARKET, LOT, 3e4, {"timeInForce": "IOC"}
                 ),
                 [*words, "30000", "--tif", "ioc"],
-                (EUR, wire.Place(high, wire.TimeInForce.IOC, None, None, None)),
+                (EUR, bid(3000, "ioc"), {"type": "place", "tif": "ioc", **high}),
                 fix=(f"35=D|{terms(name, LOT, 30_000)}|59=3", f"11={name}|150=F"),
             ),
             "take": Call(
                 partial(client.take, offer, MARKET, "buy", LOT, 30_000),
                 None,
                 ["take", offer, LOT],
-                (EUR, wire.Take(high, wire.Id.parse(offer), None)),
+                (
+                    EUR,
+                    {"Take": {"limit": limit(3000), "offer": in_parts(offer)}},
+                    {"type": "take", "offer": offer, **high},
+                ),
             ),
             "sweep": Call(
                 partial(client.sweep, [Leg(MARKET, "buy", LOT, 30_000)]),
                 None,
                 ["sweep", f"buy {MARKET} {LOT} 30000"],
-                (EUR, wire.Sweep((wire.SweepLeg(high, ()),), None)),
+                (
+                    EUR,
+                    {"Sweep": {"legs": [{"limit": limit(3000), "offers": []}]}},
+                    {"type": "sweep", "legs": [high]},
+                ),
             ),
             "transfer": Call(
                 partial(client.transfer, "EUR", 1, to),
                 partial(self.exchange.transfer, "EUR", 1, "spot", to),
                 ["transfer", "EUR", "1", to],
-                (EUR, wire.Transfer(bytes.fromhex(to), 100)),
+                (
+                    EUR,
+                    {"Transfer": {"to": to, "amount": 100}},
+                    {"type": "transfer", "to": to, "amount": "1"},
+                ),
             ),
             "cancel all, other market": Call(
                 *self.both("cancel_all_orders", "GOLD/BTC"),
                 ["cancel-all", "--market", "GOLD/BTC"],
-                (BTC, wire.CancelAll(2)),
+                (BTC, {"CancelAll": {"market": 2}}, {"type": "cancel_all", "market": "GOLD/BTC"}),
                 fix=(f"35=q|11={name}|530=1|55=GOLD/BTC|60=NOW", "35=r"),
             ),
         }
@@ -219,7 +233,7 @@ class Bench:
         else:
             placed = await (in_ccxt if way == self.by_ccxt else in_python)()
             own = placed["id"] if way == self.by_ccxt else placed.id
-        id, which = wire.Id.parse(own), f"55={MARKET}|54=1"
+        id, which = in_parts(own), f"55={MARKET}|54=1"
         return {
             "one order": Call(
                 *self.both("fetch_order", own),
@@ -231,19 +245,23 @@ class Bench:
             "replace": Call(
                 *self.both("edit_order", own, MARKET, "limit", "buy", LOT, 10),
                 ["buy", MARKET, LOT, "10", "--replaces", own],
-                (EUR, bid(id)),
+                (EUR, bid(1, replaces=id), {"type": "place", "replaces": own, **http_limit(10)}),
                 fix=(f"35=G|41=old{name}|{terms(name, LOT, 10)}", f"11={name}|150=5"),
             ),
             "reduce": Call(
                 *self.both("reduce_order", own, MARKET, LOT),
                 ["reduce", own, LOT],
-                (EUR, wire.Reduce(id, 0, 1)),
+                (
+                    EUR,
+                    {"Reduce": {"order": id, "market": 0, "lots": 1}},
+                    {"type": "reduce", "order": own, "market": MARKET, "size": LOT},
+                ),
                 fix=(f"35=G|41=old{name}|{terms(name, LOT, 20)}", f"11={name}|150=5"),
             ),
             "cancel": Call(
                 *self.both("cancel_order", own),
                 ["cancel", own],
-                (EUR, wire.Cancel(id)),
+                (EUR, {"Cancel": {"order": id}}, {"type": "cancel", "order": own}),
                 fix=(f"35=F|41=old{name}|11={name}|{which}|60=NOW", f"11={name}|150=4"),
             ),
         }
@@ -291,10 +309,13 @@ class Bench:
         assert sum(day.volume for day in days) * 1000 == trades + fills
 
 
-def bid(replaces: wire.Id | None) -> wire.Place:
-    return wire.Place(
-        wire.Limit(0, wire.Side.BUY, 1, 1), wire.TimeInForce.GTC, None, replaces, None
-    )
+def http_limit(price: int) -> dict[str, str]:
+    return {"market": MARKET, "side": "buy", "price": str(price), "size": LOT}
+
+
+def in_parts(id: str) -> dict[str, object]:
+    group, admit_by, tag = id.split("-")
+    return {"group": int(group), "admit_by": int(admit_by), "tag": tag}
 
 
 def terms(name: str, size: str, price: int) -> str:

@@ -15,10 +15,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from rig import LOT, MARKET, Rig, rig
+from rig import LOT, MARKET, Rig, bid, one_word, rig
 
-from harbourline import Client, wire
-from harbourline.postcard import encode
+from harbourline import Client
 
 BID, ASK = 10, 20
 # One peer in each group, as one firm's are.
@@ -62,11 +61,8 @@ async def in_python(step: Step, at_once: int, seconds: float) -> list[float]:
 
 
 async def in_rust(net: Rig, takes: bool, at_once: int, seconds: float) -> list[float]:
-    tif = wire.TimeInForce.IOC if takes else wire.TimeInForce.POST_ONLY
-    order = wire.Place(wire.Limit(0, wire.Side.BUY, 1 + takes, 1), tif, None, None, None)
-    return await net.by_rust(
-        f"repeat {at_once} {seconds * 1e3:.0f} {encode(order, wire.Action).hex()}"
-    )
+    order = bid(2, "ioc") if takes else bid(1, "post_only")
+    return await net.by_rust(f"repeat {at_once} {seconds * 1e3:.0f} {one_word(order)}")
 
 
 def cpu_seconds(pid: int) -> float:

@@ -17,6 +17,19 @@ from harbourline import Client, Key, Network
 MARKET, LOT, BTC, EUR = "BTC/EUR", "0.001", 0, 1
 
 
+def limit(price: int) -> dict[str, Any]:
+    """Of a bid for one lot, as the Rust client reads it."""
+    return {"market": 0, "side": "buy", "price": price, "lots": 1}
+
+
+def bid(price: int, tif: str = "gtc", replaces: object = None) -> dict[str, Any]:
+    return {"Place": {"limit": limit(price), "tif": tif, "replaces": replaces}}
+
+
+def one_word(action: object) -> str:
+    return json.dumps(action, separators=(",", ":"))
+
+
 @asynccontextmanager
 async def running(*command: str | Path) -> AsyncIterator[Process]:
     process = await asyncio.create_subprocess_exec(*command, stdin=PIPE, stdout=PIPE, limit=1 << 26)

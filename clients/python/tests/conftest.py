@@ -11,18 +11,14 @@ from contextlib import AsyncExitStack, ExitStack, chdir, contextmanager
 from pathlib import Path
 from typing import Any
 
-import aiohttp
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import TestServer as Server
-from liar import Liar
+from liar import (
+    Liar,
+    lying,
+)
 
 import harbourline.ccxt.pro
-from harbourline import Client, Key, Network, Refused, wire
-from harbourline._native import merkle_root
-from harbourline.network import Domain
-from harbourline.postcard import encode
-from harbourline.records import Record
+from harbourline import Client, Key, Network, Refused
 
 BINARY = os.environ.get("HARBOURLINE", str(Path(__file__).parents[3] / "target/debug/harbourline"))
 NewTrader = Callable[..., Awaitable[Client]]
@@ -46,14 +42,6 @@ class Dev:
 
     def key(self, name: str) -> Path:
         return self.folder / "setup" / f"{name}.key"
-
-    def certify(self, group: int, height: int, record: Record) -> wire.Extract:
-        """A commit of one record, as three of the group's members could sign it."""
-        leaves = ((0, encode(record, Record)),)
-        header = wire.Header(group, 0, height, 1, 1, merkle_root(1, leaves, ()), bytes(32))
-        keys = (Key.load(self.key(str(4 * group + seat))) for seat in range(3))
-        votes = (key.sign(self.network.message(Domain.HEADER, header)) for key in keys)
-        return wire.Extract(header, tuple(enumerate(votes)), (), leaves, ())
 
     def inject(self, peer: int, fault: dict[str, Any]) -> None:
         """Gives one of this network's peers a fault, in place of its last of that kind."""
@@ -142,7 +130,7 @@ async def until_bids_would_take(probe: Client, price: int) -> None:
 
 
 def secret(client: Client) -> str:
-    return bytes(client._sender._key._key).hex()
+    return bytes(client._key._key).hex()
 
 
 def ccxt_config(dev: Dev, client: Client, **options: Any) -> dict[str, Any]:
@@ -165,9 +153,5 @@ async def exchange(dev: Dev, trader: NewTrader) -> AsyncIterator[Callable[..., A
 
 @pytest.fixture
 async def liar(dev: Dev) -> AsyncIterator[Liar]:
-    async with aiohttp.ClientSession() as session:
-        proxy, app = Liar(dev.urls[5], session), web.Application()
-        app.add_routes([web.route("*", "/{_:.*}", proxy.serve)])
-        async with Server(app) as server:
-            proxy.url = str(server.make_url(""))
-            yield proxy
+    async with lying(dev.urls[5]) as proxy:
+        yield proxy

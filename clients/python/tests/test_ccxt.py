@@ -13,11 +13,13 @@ from typing import Any
 
 import ccxt
 import pytest
-from aiohttp import web
 from ccxt.base import types
 from ccxt.test.exchange import base as checks
 from conftest import Dev, NewTrader, ccxt_config, secret, until_bids_would_take
-from liar import Liar
+from liar import (
+    Liar,
+    denying,
+)
 
 import harbourline as hl
 import harbourline.ccxt
@@ -120,7 +122,7 @@ async def test_errors_are_those_of_ccxt(
         await other.cancel_orders([ask["id"]])
 
     settings = ccxt_config(dev, await trader(), brokers=[liar.url]) | {"timeout": 2000}
-    liar.lie = lambda answer: answer if answer.keys() & {"balances", "locks", "keys"} else None
+    liar.lose_answers()
     async with harbourline.ccxt.pro.harbourline(settings) as deaf:
         with pytest.raises(ccxt.RequestTimeout):
             await deaf.create_order(MARKET, "limit", "buy", 1, 10)
@@ -136,8 +138,7 @@ async def test_watches_miss_nothing_between_calls(exchange: Any, liar: Liar) -> 
     assert (await maker.fetch_balance())["BTC"]["used"] == 0.2
     watches = (maker.watch_orders, maker.watch_my_trades, maker.watch_trades)
     waiting = [asyncio.ensure_future(watch(MARKET)) for watch in watches]
-    while sum(seen.get("type") == "resumed" for seen in liar.seen) < 4:  # noqa: ASYNC110
-        await asyncio.sleep(0.01)
+    await liar.until_asked("Subscribe", 2)
     for wait in waiting:
         wait.cancel()
     for _ in range(2):
@@ -203,7 +204,7 @@ async def test_a_stock_bot_that_starts_in_an_outage_waits_for_its_end(
     dev: Dev, trader: NewTrader, liar: Liar, tmp_path: Path
 ) -> None:
     async def heal() -> None:
-        liar.lie = lambda answer: answer
+        liar.heal()
 
     owner, liar.lie = await trader(), lambda _: None
     async with asyncio.timeout(120):
@@ -213,17 +214,12 @@ async def test_a_stock_bot_that_starts_in_an_outage_waits_for_its_end(
 async def test_a_stock_bot_books_a_purchase_whose_fee_is_pruned(
     dev: Dev, trader: NewTrader, liar: Liar, tmp_path: Path
 ) -> None:
-    async def lack_the_quote(request: web.Request) -> web.Response:
-        if request.query["asset"] == "EUR":
-            return web.json_response({"error": {"code": "not_found"}})
-        return await liar.relay(request)
-
     owner, seller = await trader(), await trader()
     async with asyncio.timeout(120):
         await run_bot(dev, owner, tmp_path, dev.urls, "reconciled")
         await owner.create_order(MARKET, "limit", "buy", 1, 59_990)
         await seller.create_order(MARKET, "limit", "sell", 1, 59_990, time_in_force="IOC")
-        liar.instead["/history"] = lack_the_quote
+        liar.instead["Account"] = denying("pruned", 1)
         line = await run_bot(dev, owner, tmp_path, [liar.url], "booked buy", "reconciled")
     assert line == "reconciled 3.00000000 BTC 40010.00 EUR\n"
 

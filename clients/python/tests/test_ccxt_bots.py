@@ -6,8 +6,10 @@ from types import ModuleType
 from typing import Any
 
 import pytest
-from aiohttp import web
-from liar import Liar
+from liar import (
+    Call,
+    Liar,
+)
 
 import harbourline as hl
 
@@ -31,12 +33,12 @@ async def test_for_freqtrade_a_market_order_that_fills_in_part_has_expired(excha
 def lose_answers(liar: Liar, seconds: float) -> None:
     """For so long after the next request, its group seems to be out of reach."""
 
-    async def lose(request: web.Request) -> web.Response:
-        asyncio.get_running_loop().call_later(seconds, liar.instead.clear)
-        await liar.relay(request)
-        return web.json_response({"error": {"code": "group_unreachable"}})
+    async def lose(call: Call) -> None:
+        asyncio.get_running_loop().call_later(seconds, liar.heal)
+        liar.lie = lambda _: None
+        await call.relay()
 
-    liar.instead["/requests"] = lose
+    liar.instead["request"] = lose
 
 
 async def test_an_order_with_no_client_id_gets_the_whole_timeout(exchange: Any, liar: Liar) -> None:

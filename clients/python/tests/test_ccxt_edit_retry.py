@@ -7,7 +7,11 @@ from typing import Any
 import ccxt
 import pytest
 from conftest import Dev, NewTrader, ccxt_config
-from liar import Liar
+from liar import (
+    Json,
+    Liar,
+    parts,
+)
 from test_pruned import prune_all
 
 import harbourline.ccxt.pro
@@ -23,13 +27,15 @@ async def test_an_edit_by_name_that_is_repeated_gives_the_replacement(
     async with harbourline.ccxt.pro.harbourline(settings) as bot:
         await bot.create_order(MARKET, "limit", "sell", 1, 1000, {"clientOrderId": "ask"})
         edit = partial(bot.edit_order_with_client_order_id, "ask", MARKET, "limit", "sell", 1, 1010)
-        liar.lie = lambda answer: None if "answers" in answer else answer
+        liar.lose_answers()
         with pytest.raises(ccxt.RequestTimeout):
             await edit()
         liar.lie = lambda _: None
         with pytest.raises(ccxt.RequestTimeout):
             await edit()
-        liar.lie = lambda answer: answer
+        liar.heal()
+        # A broker that has been silent is dialled again only after a pause.
+        bot.timeout = 30_000
         (resting,) = await owner.fetch_open_orders(MARKET)
         assert resting.price == 1010
         again = await edit()
@@ -90,16 +96,18 @@ async def test_a_name_follows_its_edits_until_the_last_has_ended(
 async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_a_read(
     dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
-    def fail_after_a_read(answer: Any) -> Any:
-        replies.append(answer)
-        return answer if len(replies) == 1 and "answers" not in answer else None
+    def fail_after_a_read(message: Json) -> Json:
+        if replies:
+            return None
+        replies.extend(it for it in [message] if parts(it)[0] == "Extracts")
+        return message
 
-    replies = list[Any]()
+    replies = list[Json]()
     settings = ccxt_config(dev, await trader(), brokers=[liar.url]) | {"timeout": 4000}
     async with harbourline.ccxt.pro.harbourline(settings) as bot:
         await bot.create_order(MARKET, "limit", "sell", 1, 1000, {"clientOrderId": "ask"})
         edit = partial(bot.edit_order_with_client_order_id, "ask", MARKET, "limit", "sell", 1, 1010)
-        liar.lie = lambda answer: None if "answers" in answer else answer
+        liar.lose_answers()
         with pytest.raises(ccxt.RequestTimeout):
             await edit()
         liar.lie = fail_after_a_read
@@ -107,7 +115,9 @@ async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_a_r
             await edit()
         with pytest.raises(ccxt.RequestTimeout):
             await edit()
-        liar.lie = lambda answer: answer
+        liar.heal()
+        # A broker that has been silent is dialled again only after a pause.
+        bot.timeout = 30_000
         assert (await edit())["price"] == 1010
 
 
@@ -163,7 +173,7 @@ async def test_an_edit_with_no_answer_is_known_after_a_restart_though_the_order_
 
     owner = await trader()
     await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
-    liar.lie = lambda answer: None if "answers" in answer else answer
+    liar.lose_answers()
     with pytest.raises(ccxt.RequestTimeout):
         await edit(brokers=[liar.url])
     first = await owner.fetch_open_order("ask", MARKET)

@@ -7,9 +7,15 @@ from typing import Any
 
 import ccxt
 import pytest
-from aiohttp import web
 from conftest import Dev, NewTrader, ccxt_config, until
-from liar import Json, Liar, extracts
+from liar import (
+    Call,
+    Json,
+    Liar,
+    header,
+    keeping,
+    records,
+)
 
 import harbourline as hl
 import harbourline.ccxt.pro
@@ -66,10 +72,11 @@ async def test_a_cancel_has_its_own_markets_sizes(exchange: Any) -> None:
 async def test_a_cancel_has_its_sizes_though_a_watch_hears_of_it_first(
     exchange: Any, liar: Liar
 ) -> None:
-    async def answer_after_the_watch(request: web.Request) -> web.Response:
-        answer = await liar.relay(request)
+    async def cancel_elsewhere(call: Call) -> None:
+        """The session then hears of the end only from its stream."""
+        await liar.deliver(call)
         await asyncio.shield(watching)
-        return answer
+        await call.relay()
 
     maker = await exchange(brokers=[liar.url])
     order = await maker.create_order(MARKET, "limit", "sell", 0.5, 1000)
@@ -77,7 +84,7 @@ async def test_a_cancel_has_its_sizes_though_a_watch_hears_of_it_first(
         until(maker.watch_orders, lambda told: any(it["status"] == "canceled" for it in told))
     )
     await maker.fetch_balance()
-    liar.instead["/requests"] = answer_after_the_watch
+    liar.instead["request"] = cancel_elsewhere
     done = await maker.cancel_order(order["id"])
     assert (done["symbol"], sizes(done)) == (MARKET, [0.5, 0, 0.5])
 
@@ -184,7 +191,8 @@ async def test_a_sweep_is_an_order_in_each_of_its_markets(dev: Dev, trader: NewT
         swept = await sweeper.sweep(legs, client_id="s")
         assert (len(swept), swept.cancelled_own) == (3, (own.id,))
         watched = await watching
-        assert all(o["status"] != "canceled" for o in watched if o["id"] == swept.id)
+        ends = [o["status"] for o in watched if o["id"] == swept.id and o["status"] != "open"]
+        assert ends == ["closed"] * 2
         for symbol, side, amount in ((MARKET, "buy", 0.2), ("GOLD/EUR", "sell", 1)):
             fetched = await venue.fetch_order(swept.id, symbol)
             listed = (await venue.fetch_orders(symbol))[-1]
@@ -199,11 +207,11 @@ async def test_a_watch_starts_when_it_is_called(liar: Liar, exchange: Any) -> No
     maker, taker, filled = await exchange(brokers=[liar.url]), await exchange(), asyncio.Event()
     offer = await maker.create_order(MARKET, "limit", "sell", 0.1, 1000)
 
-    async def late(request: web.Request) -> web.Response:
+    async def late(call: Call) -> None:
         await filled.wait()
-        return await liar.relay(request)
+        await call.relay()
 
-    liar.instead |= {"/v1/balances": late, "/v1/depth": late}
+    liar.instead |= dict.fromkeys(("Balances", "Holdings", "Book", "Subscribe"), late)
     watches = (maker.watch_my_trades, maker.watch_trades, maker.watch_orders)
     waiting = [asyncio.ensure_future(watch(MARKET)) for watch in watches]
     (trade,) = (await taker.create_market_buy_order(MARKET, 0.1))["trades"]
@@ -220,11 +228,12 @@ async def test_a_late_half_makes_no_cross(trader: NewTrader, liar: Liar) -> None
         assert (await anext(books)).asks == [(1000, 1)]
         base = viewer.network.asset("BTC").group
 
-        def without_asks(answer: Json) -> Json | None:
-            is_update = answer.get("type") == "update"
-            return None if is_update and extracts(answer)[0].header.group == base else answer
+        def is_no_ask(extract: Json) -> bool:
+            return header(extract)["group"] != base or not any(
+                "Depth" in it for it in records(extract)
+            )
 
-        liar.lie = without_asks
+        liar.lie = lambda it: keeping(is_no_ask)(it) if "Extracts" in it else it
         await maker.edit_order(ask.id, MARKET, "limit", "sell", price=1200)
         await maker.create_order(MARKET, "limit", "buy", 1, 1100)
         book = await anext(books)

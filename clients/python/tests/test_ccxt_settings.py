@@ -14,9 +14,10 @@ from typing import Any
 
 import ccxt
 import pytest
-from aiohttp import web
 from conftest import Dev, NewTrader, ccxt_config, secret
-from liar import Liar
+from liar import (
+    Liar,
+)
 
 import harbourline as hl
 import harbourline.ccxt
@@ -68,16 +69,9 @@ async def test_a_watch_does_not_outlive_its_account(exchange: Any, trader: NewTr
 
 
 async def test_other_settings_count_from_when_they_are_set(exchange: Any, liar: Liar) -> None:
-    venue, heard, payee = await exchange(), list[web.Request](), hl.Key.generate().public
-    bodies: list[bytes] = []
-
-    async def listen(request: web.Request) -> web.Response:
-        heard.append(request)
-        bodies.append(await request.read())
-        return await liar.relay(request)
-
+    venue, heard, payee = await exchange(), liar.handshakes, hl.Key.generate().public
     await venue.fetch_balance()
-    liar.instead["/v1/requests"], logged = listen, list[Any]()
+    logged = list[Any]()
     venue.options |= {"brokers": [liar.url], "seal": True, "fee": {"to": payee, "ppm": 2000}}
     venue.options["assets"], venue.headers["X-Desk"], venue.userAgent = ["BTC"], "7", "desk/1"
     venue.number, venue.verbose, venue.log = D, True, lambda *line: logged.append(line)
@@ -85,8 +79,8 @@ async def test_other_settings_count_from_when_they_are_set(exchange: Any, liar: 
     assert (order["amount"], order["info"]["fee"]) == (D("0.1"), {"to": payee, "ppm": 2000})
     assert venue.market(MARKET)["taker"] == D("0.002")
     assert (heard[0].headers["X-Desk"], heard[0].headers["User-Agent"]) == ("7", "desk/1")
-    assert b'"seal"' in bodies[0]
-    assert ("POST", liar.url + "/v1/requests") in logged
+    assert {call.form for call in liar.calls("request")} == {"Sealed"}
+    assert any("Sealed" in line[-1] for line in logged)
     assert (await venue.fetch_balance())["total"] == {"BTC": 2}
 
     # The liar is this test's proxy too, and sees the broker's own address in what it is asked.
@@ -95,7 +89,7 @@ async def test_other_settings_count_from_when_they_are_set(exchange: Any, liar: 
     assert liar.honest.endswith(heard[-1].headers["Host"])
 
     venue.timeout, liar.lie = 200, lambda _: None
-    with pytest.raises(ccxt.ExchangeNotAvailable, match=r"in 0\.2 s"):
+    with pytest.raises(ccxt.ExchangeNotAvailable, match="in time"):
         await venue.fetch_balance()
 
 
@@ -168,7 +162,12 @@ async def test_every_call_refuses_a_parameter_that_it_does_not_know(exchange: An
     venue = await exchange()
     given = {"symbol": MARKET, "type": "limit", "side": "buy", "amount": 1, "price": 10}
     given |= {"id": "1", "ids": [], "orders": [], "timeout": 0, "params": {"unheardOf": 1}}
-    given |= {"code": "EUR", "fromAccount": "spot", "toAccount": hl.Key.generate().public}
+    given |= {
+        "cost": 10,
+        "code": "EUR",
+        "fromAccount": "spot",
+        "toAccount": hl.Key.generate().public,
+    }
     for name in unified(type(venue)._kind):
         takes = inspect.signature(call := getattr(venue, name)).parameters
         with pytest.raises(ccxt.NotSupported, match="unheardOf"):

@@ -23,7 +23,10 @@ async def test_a_late_repeat_neither_runs_nor_is_called_failed(tmp_path: Path) -
                     [hl.OrderRequest(MARKET, "buy", 1, 10, "IOC", client_id=it) for it in names]
                 )
             assert isinstance(last, hl.Order)
+            rests = await client.create_order(MARKET, "limit", "buy", 1, 10, client_id="bonded")
             await asyncio.sleep(61)
+            assert (await client.fetch_orders(MARKET, limit=1))[0].id == rests.id
+            assert (await client.fetch_orders(MARKET, limit=1, ended=True))[0].id != rests.id
             buy = partial(client.create_order, MARKET, "limit", "buy", 1, time_in_force="IOC")
             assert (await buy(10, client_id="399")).id == last.id
             with pytest.raises(hl.MayHaveRun):

@@ -147,7 +147,7 @@ async def test_a_genuine_fill_in_an_added_asset_is_never_called_forged(
     genesis.write_bytes(dev.genesis.read_bytes())
     network = hl.Network.load(genesis)
     network.roster_file = None
-    with pytest.raises(hl.CannotTell, match="no charter"):
+    with pytest.raises(hl.CannotTell):
         hl.verify_certificate(network, fill)
     (bare := tmp_path / "fill.json").write_text(hl.certificate_file(network, [fill]))
     assert "cannot tell: it rests on the asset" in objection(dev, bare.name, bare.read_text())

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import json
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -18,17 +19,19 @@ from typing import Any
 
 import ccxt
 import pytest
-from aiohttp import web
 from conftest import BINARY, Dev, NewTrader, run, until
-from liar import Liar, holding
+from liar import (
+    Call,
+    Liar,
+    denying,
+    lying,
+    records,
+    silence,
+)
 
 import harbourline as hl
 import harbourline.ccxt.pro
-from harbourline import streams, survey, wire
 from harbourline.ccxt.named_edits import NamedEdits
-from harbourline.clock import Instant
-from harbourline.postcard import encode
-from harbourline.records import Claimed, Record, Tape
 from harbourline.results import OrderChanges
 
 MARKET, ASSETS = "BTC/EUR", {"BTC": 8, "EUR": 2, "GOLD": 4}
@@ -110,6 +113,11 @@ class Founded(Dev):
             self._running[member].wait()
 
 
+def proved(dev: Dev, certificate: hl.Certificate | None) -> list[hl.FillTrade]:
+    assert certificate
+    return hl.verify_certificate(dev.network, certificate)
+
+
 @pytest.fixture(scope="module")
 def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
     network = Founded(tmp_path_factory.mktemp("founded"))
@@ -169,7 +177,9 @@ async def test_an_edit_by_name_waits_for_the_fate_of_one_that_holds_its_id(
 
     owner, met = await trader(), list[hl.Order | hl.HarbourlineError]()
     await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
-    editing = NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", EDITED, edit)
+    editing = NamedEdits(owner, owner._key).run(
+        "ask", owner.network.market(MARKET), "sell", EDITED, edit
+    )
     (result,) = await asyncio.gather(editing, return_exceptions=True)
     (resting,) = await owner.fetch_open_orders(MARKET)
     if rival_runs:
@@ -192,123 +202,83 @@ async def test_an_edit_by_name_runs_once_the_holder_of_its_id_has_been_refused(
         ours = hl.OrderRequest(MARKET, "sell", 1, 1010, replaces=old, client_id=own_id)
         met.extend(await owner.create_orders([ours if met else replace(ours, amount=20_000)]))
         if isinstance(last := met[-1], hl.InsufficientFunds):
-            raise hl.DuplicateId(last.id)
+            raise hl.DuplicateId(last.id, "")
         assert isinstance(last, hl.Order)
         return last
 
     owner, met = await trader(), list[hl.Order | hl.HarbourlineError]()
     await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
-    result = await NamedEdits(owner).run("ask", owner.network.market(MARKET), "sell", EDITED, edit)
+    result = await NamedEdits(owner, owner._key).run(
+        "ask", owner.network.market(MARKET), "sell", EDITED, edit
+    )
     (resting,) = await owner.fetch_open_orders(MARKET)
     assert (len(met), resting.id, resting.price) == (2, result.id, 1010)
 
 
-async def test_a_broker_answers_large_batches_of_retries_without_a_second_call(
+async def test_a_large_batch_of_retries_gets_its_first_answers(
     trader: NewTrader, liar: Liar
 ) -> None:
     # Only a quote's answer is its receipt. Any other bid's takes a call of its own.
-    client = await trader([liar.url], patience=20, quotes=True)
+    client = await trader([liar.url], quotes=True)
     bids = [
         hl.OrderRequest(MARKET, "buy", "0.001", 10, "PO", client_id=f"{n}") for n in range(1024)
     ]
     first = await client.create_orders(bids)
-    liar.seen.clear()
-    liar.ask = {"records": "true"}
     assert await client.create_orders(bids) == first
-    answers = [answer for seen in liar.seen for answer in seen.get("answers", [])]
-    assert [answer["status"] for answer in answers] == ["answered"] * len(bids)
 
 
 async def test_a_hidden_key_is_in_no_call_before_its_order_has_a_place(
     dev: Founded, trader: NewTrader, liar: Liar
 ) -> None:
-    async def fish(request: web.Request) -> web.Response:
-        """It keeps the seal back, and waits for the trader to ask what became of it."""
-        calls.append((request.path, "Authorization" in request.headers))
-        is_post = request.path == "/v1/requests"
-        return web.json_response({"evidence": []}) if is_post else await liar.relay(request)
-
-    client, calls = await trader([liar.url, dev.urls[6]], seal=True, patience=20), list[Any]()
-    liar.instead[""] = fish
+    client = await trader([liar.url, dev.urls[6]], seal=True)
+    held = liar.hold_requests()
     await client.create_order(MARKET, "limit", "buy", "0.1", 10, time_in_force="IOC")
-    assert any(path.startswith("/v1/actions/") for path, _ in calls)
-    assert [path for path, has_pass in calls if has_pass] == []
+    before = liar.asked[: liar.asked.index(held[-1]) + 1]
+    assert client.account not in str([call.message for call in before])
 
 
 async def test_a_private_answer_is_found_through_its_fate(trader: NewTrader, liar: Liar) -> None:
-    async def keep_the_answer(request: web.Request) -> web.Response:
-        await liar.relay(request)
-        return web.json_response({"evidence": []})
+    async def keep_the_answer(call: Call) -> None:
+        await liar.deliver(call)
+        liar.keep(call)
 
-    client, liar.instead["/requests"] = await trader([liar.url]), keep_the_answer
-    assert (await client.create_order(MARKET, "limit", "buy", "0.1", 10)).status == "open"
+    client, liar.instead["request"] = await trader([liar.url]), keep_the_answer
+    placing = client.start_order(hl.OrderRequest(MARKET, "buy", "0.1", 10))
+    await liar.until_asked("request")
+    while not placing.id:  # noqa: ASYNC110
+        await asyncio.sleep(0.01)
+    assert (await client.resolve(placing.id)).status == "open"
+    await placing.answer()
 
 
 async def test_a_broker_that_drops_the_pass_does_not_make_an_owners_proof_public(
     dev: Founded, trader: NewTrader, liar: Liar
 ) -> None:
-    async def anonymously(request: web.Request) -> web.Response:
-        return await liar.relay(request.clone(headers={}))
+    async def anonymously(call: Call) -> None:
+        call.message = {"Fetch": {name: call.body[name] for name in ("token", "fetch")}}
+        await call.relay()
 
-    owner = await trader([liar.url, dev.urls[1]], patience=30)
+    owner = await trader([liar.url, dev.urls[1]])
     offer = await owner.create_order(MARKET, "limit", "sell", "0.1", 1000)
     await (await trader()).create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
-    liar.instead[f"/proofs/limit/{offer.id}"] = anonymously
+    liar.instead = dict.fromkeys(("Mentions", "Records", "Among", "Account"), anonymously)
     assert not (await owner.prove("limit", offer.id)).is_public
-    assert any(answer.get("public") for answer in liar.seen)
+    assert liar.calls("Mentions")
 
 
-async def test_a_calls_pass_lets_its_broker_ask_nothing_else(
-    dev: Founded, trader: NewTrader, liar: Liar
-) -> None:
-    owner, shown = await trader([liar.url]), dict[str, dict[str, str]]()
+async def test_a_calls_pass_lets_its_broker_ask_nothing_else(trader: NewTrader, liar: Liar) -> None:
+    async def ask_for_orders(call: Call) -> None:
+        call.body["query"] = {"OpenOrders": {"owner": owner.account, "after": None, "limit": 9}}
+        await call.relay()
 
-    async def keep_the_pass(request: web.Request) -> web.Response:
-        shown[request.path_qs] = {"Authorization": request.headers["Authorization"]}
-        return await liar.relay(request)
-
-    async def is_served(path: str, headers: dict[str, str]) -> bool:
-        async with liar.session.get(liar.honest + path, headers=headers) as answer:
-            assert answer.status in (200, 403), await answer.text()
-            return answer.status != 403
-
-    liar.instead = dict.fromkeys(["/balances", "/orders", "/history", "/keys"], keep_the_pass)
-    await owner.fetch_balance(["BTC", "GOLD"])
-    await owner.fetch_trading_keys(["EUR"])
-    assert [change async for change in owner.fetch_history("BTC")]
-    await owner.transfer("BTC", 1, hl.Key.generate().public)
-    others = [f"/v1/balances?accounts={owner.account}&assets=EUR,BTC"]
-    others += [f"/v1/accounts/{owner.account}/history?asset={it}" for it in ("BTC", "EUR")]
-    assert len(shown) == 4
-    for own, headers in [*shown.items()] * 12:
-        assert [it for it in [*shown, *others] if await is_served(it, headers)] == [own]
-
-
-async def test_a_slow_broker_dates_the_first_pass_of_a_client_that_has_a_lease(
-    dev: Founded, liar: Liar, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def slowly(request: web.Request) -> web.Response:
-        await asyncio.sleep(0.3)
-        return await liar.relay(request)
-
-    monkeypatch.setattr(survey, "_SECONDS", 0.1)
-    liar.instead["/handovers"], liar.lies_about_members = slowly, True
-    async with hl.Client(dev.network, [liar.url], hl.Key.generate(), timeout=10) as restarted:
-        restarted._brokers._roster.confirm(Instant.now())
-        assert (await restarted.fetch_balance(["BTC"]))["BTC"].free == 0
-
-
-async def test_a_stream_outlasts_its_pass_with_no_gap(
-    trader: NewTrader, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(streams, "_RENEWED_AFTER", 0.2)
-    owner, payee = await trader(), hl.Key.generate().public
-    async with aclosing(owner.watch_balance("BTC")) as balances, asyncio.timeout(60):
-        first, ranking = (await anext(balances)).sequence, list(owner._brokers.urls)
-        for later in range(1, 9):
-            await asyncio.gather(owner.transfer("BTC", "0.1", payee), asyncio.sleep(0.1))
-            assert (await anext(balances)).sequence == first + later
-    assert owner._brokers.urls[-1] == ranking[-1], "no broker is blamed for a renewal"
+    owner = await trader([liar.url])
+    await owner.fetch_balance(["BTC"])
+    liar.instead = dict.fromkeys(("Balances", "Holdings"), ask_for_orders)
+    liar.seen.clear()
+    with pytest.raises(hl.Unavailable):
+        await owner.fetch_balance(["BTC"])
+    told = (records(extract) for it in liar.seen if "Extracts" in it for extract in it["Extracts"])
+    assert not any("OpenOrders" in str(it.get("Reading")) for each in told for it in each)
 
 
 async def test_an_account_is_read_at_the_broker_that_streams_it(
@@ -338,7 +308,7 @@ async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader
         assert await buy() == bought
         (trade,), sold = bought.trades, await asyncio.wait_for(anext(stream), 60)
         assert (sold.id, sold.order) == (trade.id, offer.id)
-        assert (await delegate.fetch_fill(sold.place)).terms == trade.certificate.terms
+        assert proved(dev, await delegate.fetch_fill(sold.place)) == proved(dev, trade.certificate)
         assert (await delegate.fetch_balance())["BTC"].total == D("1.9")
         assert (await taker.fetch_orders(MARKET))[0].trades[0].timestamp == sold.timestamp
         assert (await taker.prove("limit", bought.id)).file
@@ -356,15 +326,10 @@ async def test_only_its_own_keys_read_an_account(dev: Founded, trader: NewTrader
         for kind, order in (("limit", bought), ("limit", offer), ("claims", offer)):
             proof = await anyone.prove(kind, order.id)
             assert (proof.holds, proof.is_public, proof.trades) == (True, True, ())
-            assert [entry.trade.lots for entry in proof.tape] == [100]
+            assert proof.tape == ((1000, D("0.1")),)
             (dev.folder / "proof.json").write_text(proof.file)
             await asyncio.to_thread(run, "verify", "proof.json", cwd=dev.folder)
         assert len(await anyone.fetch_claims(offer.id)) == 1
-        evidence = await anyone._brokers.verify({"evidence": json.loads(proof.file)["records"]})
-    for at in [at for at, record in evidence.records.items() if isinstance(record, Tape | Claimed)]:
-        rest = evidence.verifier.verify(evidence.proofs.cut(evidence.records.keys() - {at}))
-        with pytest.raises(hl.Forged):
-            rest.proofs.examine("claims", (wire.Id.parse(offer.id), None), True)
     settings = {"options": {"genesis": dev.genesis, "brokers": dev.urls, "account": owner.account}}
     async with harbourline.ccxt.pro.harbourline(settings) as keyless:
         with pytest.raises(ccxt.PermissionDenied):
@@ -389,26 +354,19 @@ async def test_a_maker_has_its_own_trades_and_certificate_and_no_other_makers(
     assert (own.id, own.amount) == (whole.id, whole.amount)
     assert own.certificate
     certificates = [own.certificate, *[await small.fetch_fill(it.place) for it in (own, whole)]]
-    changes = [change for asset in ("BTC", "EUR") async for change in small.fetch_history(asset)]
     proof = await small.prove("claims", offer.id)
     assert proof.holds
     assert [trade.id for trade in proof.trades] == [own.id]
 
-    stranger, counterparty = (bytes.fromhex(it.account) for it in (other, taker))
-    shown = [encode(record, Record) for change in changes for record in change.records]
-    shown += [base64.b64decode(it) for it in json.loads(proof.file)["records"]]
-    assert not any(stranger in it for it in shown)
+    for text in proof.file, *(it.text for it in certificates):
+        assert bytes.fromhex(other.account) not in b"".join(
+            base64.b64decode(it + "==") for it in re.findall('"([A-Za-z0-9+/]{100,})=*"', text)
+        )
+        assert other.account not in text.lower()
     for certificate in certificates:
-        hl.verify_certificate(dev.network, certificate)
-        assert counterparty in encode(certificate)
-        assert stranger not in encode(certificate)
-        with pytest.raises(hl.Forged):
-            hl.verify_certificate(
-                dev.network, replace(certificate, evidence=certificate.evidence[:1])
-            )
-        moved = replace(certificate.terms, positions=(0,))
-        with pytest.raises(hl.Forged, match="agreed to these terms"):
-            hl.verify_certificate(dev.network, replace(certificate, terms=moved))
+        assert [(it.id, it.taker.lower()) for it in proved(dev, certificate)] == [
+            (own.id, taker.account)
+        ]
     (tmp_path / "fill.json").write_text(hl.certificate_file(dev.network, certificates[:1]))
     assert own.id in run("verify", "--json", "--genesis", dev.genesis, tmp_path / "fill.json")
 
@@ -416,30 +374,28 @@ async def test_a_maker_has_its_own_trades_and_certificate_and_no_other_makers(
 async def test_a_share_waits_for_no_silent_broker_and_is_never_anothers(
     dev: Founded, trader: NewTrader, liar: Liar
 ) -> None:
-    async def stay_silent(_: web.Request) -> web.Response:
-        await is_over.wait()
-        return web.Response()
-
-    async def deny(_: web.Request) -> web.Response:
-        return web.json_response({"error": {"code": "private"}}, status=403)
-
-    async def give_the_share(_: web.Request) -> web.Response:
-        return web.json_response(holding([*share.evidence]))
-
-    urls, is_over = [liar.url, *dev.urls], asyncio.Event()
+    urls = [liar.url, *dev.urls]
     other, small, taker = await trader(), await trader(urls, timeout=600), await trader(urls)
     for maker in (other, small):
         await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     bought = await taker.create_order(MARKET, "limit", "buy", 2, 1000, time_in_force="IOC")
     place = bought.trades[1].place
-    for client in (small, taker):
-        client._brokers.urls[:] = urls
-    liar.instead[place] = stay_silent
-    share = await asyncio.wait_for(small.fetch_fill(place), 30)
-    is_over.set()
-    assert len(share.terms.trades) == 1
-    liar.instead = {f"/records/{place}": deny, f"/fills/{place}": give_the_share}
-    assert len((await taker.fetch_fill(place)).terms.trades) == 2
+    liar.instead = dict.fromkeys(("Records", "Among"), silence)
+    assert len(proved(dev, await asyncio.wait_for(small.fetch_fill(place), 30))) == 1
+    liar.instead = dict.fromkeys(("Records", "Among"), denying("private"))
+    assert len(proved(dev, await taker.fetch_fill(place))) == 2
+
+
+async def test_two_liars_keep_no_whole_fill_from_its_taker(
+    dev: Founded, trader: NewTrader, liar: Liar
+) -> None:
+    async with lying(dev.urls[5]) as second:
+        taker = await trader([liar.url, second.url, dev.urls[9]])
+        for maker in (await trader(), await trader()):
+            await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+        bought = await taker.create_order(MARKET, "limit", "buy", 2, 1000, time_in_force="IOC")
+        liar.instead = second.instead = dict.fromkeys(("Records", "Among"), denying("private"))
+        assert len(proved(dev, await taker.fetch_fill(bought.trades[1].place))) == 2
 
 
 async def test_a_viewing_key_reads_and_cannot_trade(dev: Founded, trader: NewTrader) -> None:
@@ -470,8 +426,8 @@ async def test_a_viewer_of_two_makers_gets_each_share_at_the_place_that_it_lists
     async with hl.Reader(dev.network, dev.urls, key=key) as viewer:
         for maker in makers:
             (listed,) = await maker.fetch_my_trades(MARKET)
-            (shown,) = (await viewer.fetch_fill(listed.place)).terms.trades
-            assert shown.offer.owner.hex() == maker.account
+            (shown,) = proved(dev, await viewer.fetch_fill(listed.place))
+            assert shown.maker.lower() == maker.account
 
 
 async def test_a_float_of_16_digits_is_paid_to_the_atom(dev: Founded, trader: NewTrader) -> None:

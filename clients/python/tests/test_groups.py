@@ -9,7 +9,6 @@ from typing import Any
 from conftest import Dev, NewTrader
 
 import harbourline as hl
-from harbourline.answers import Answer
 from harbourline.clock import Instant
 
 MARKET, BTC, EUR, EVERYONE = "BTC/EUR", range(4), range(4, 8), range(12)
@@ -65,10 +64,9 @@ async def test_brokers_in_a_split_group_tell_the_cause_in_time(dev: Dev, trader:
             asyncio.gather(*calls, return_exceptions=True), 10
         )
     assert [type(each) for each in (order, cancel)] == [hl.CutOff] * 2
-    assert "cut off from their own group" in str(order) or "cannot reach" in str(order)
-    assert all("nothing was signed" in str(each) for each in unsent)
+    assert [type(each) for each in unsent] == [hl.Unavailable] * 2
     (outcome,) = await client.submit(order.request)
-    assert isinstance(outcome, Answer | hl.NeverRan)
+    assert isinstance(outcome, hl.Order | hl.NeverRan)
 
 
 async def test_orders_run_after_a_groups_clocks_go_back(dev: Dev, trader: NewTrader) -> None:

@@ -134,7 +134,7 @@ async def main_calls(call: Any, taker: hl.Client, market: str) -> None:
 @in_each_market
 async def test_python(dev: Lived, maker: hl.Client, trader: NewTrader, market: str) -> None:
     async def call(name: str, *arguments: object, **more: object) -> Any:
-        async with dev.client(maker._sender._key) as client:
+        async with dev.client(maker._key) as client:
             result = getattr(client, name)(*arguments, **more)
             if not name.startswith("watch"):
                 return await result

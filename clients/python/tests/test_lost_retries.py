@@ -4,7 +4,9 @@ from functools import partial
 
 import pytest
 from conftest import NewTrader
-from liar import Liar
+from liar import (
+    Liar,
+)
 from test_refused_retry import MARKET, bid, lost_bid
 
 import harbourline as hl
@@ -14,7 +16,7 @@ import harbourline as hl
 async def test_a_lost_retry_is_still_followed_once_a_third_try_has_been_answered(
     trader: NewTrader, liar: Liar, way: str
 ) -> None:
-    client = await trader([liar.url], patience=30)
+    client = await trader([liar.url])
     first = await bid(client)
     (other, _), (retry, _) = await lost_bid(client, liar, 990), await lost_bid(client, liar)
     assert (await bid(client)).id == first.id
@@ -36,7 +38,7 @@ async def test_a_lost_retry_is_still_followed_once_a_third_try_has_been_answered
 async def test_an_edit_by_the_id_of_a_lost_retry_replaces_the_first_try(
     trader: NewTrader, liar: Liar
 ) -> None:
-    client = await trader([liar.url], patience=30)
+    client = await trader([liar.url])
     await bid(client)
     retry, _ = await lost_bid(client, liar)
     new = await client.edit_order(retry, MARKET, "limit", "buy", price=980)
@@ -48,11 +50,11 @@ async def test_a_timeout_names_the_client_id_by_which_another_program_takes_the_
 ) -> None:
     client = await trader([liar.url], timeout=2)
     first = await bid(client)
-    liar.lie = lambda answer: None if "answers" in answer else answer
-    with pytest.raises(hl.OutcomeUnknown, match="cancel by its client id, 'b'"):
+    liar.lose_answers()
+    with pytest.raises(hl.OutcomeUnknown, match="with a client id, cancel it by that"):
         await bid(client)
-    liar.lie = lambda answer: answer
-    async with hl.Client(client.network, [liar.url], client._sender._key) as other:
+    liar.heal()
+    async with hl.Client(client.network, [liar.url], client._key) as other:
         assert (await other.reduce_order_by_client_id("b", MARKET, "0.5")).id == first.id
         assert (await other.cancel_order_by_client_id("b")).id == first.id
         for name in ("b", "unused"):
@@ -63,13 +65,14 @@ async def test_a_timeout_names_the_client_id_by_which_another_program_takes_the_
 async def test_the_id_of_an_order_whose_client_id_was_used_leads_to_no_other(
     trader: NewTrader,
 ) -> None:
-    client, signed = await trader(), list[str]()
+    client = await trader()
     live = await client.create_order(MARKET, "limit", "buy", 1, 1000, client_id="c")
     other = hl.OrderRequest(MARKET, "buy", 2, 1000, client_id="c")
-    (used,) = await client._create([other], lambda id: signed.append(str(id)))
-    assert isinstance(used, hl.DuplicateId)
+    placing = client.start_order(other)
+    with pytest.raises(hl.DuplicateId):
+        await placing.answer()
     with pytest.raises(hl.OrderNotFound):
-        await client.cancel_order(signed[0])
+        await client.cancel_order(str(placing.id))
     assert [it.id for it in await client.fetch_open_orders()] == [live.id]
 
 
@@ -81,7 +84,7 @@ async def test_nor_does_it_if_that_answer_was_lost(trader: NewTrader, liar: Liar
     liar.lie = lambda _: None
     with pytest.raises(hl.OutcomeUnknown) as unknown:
         await place(2)
-    liar.lie = lambda answer: answer
+    liar.heal()
     id = unknown.value.id
     with pytest.raises(hl.OrderNotFound):
         await (
@@ -90,11 +93,8 @@ async def test_nor_does_it_if_that_answer_was_lost(trader: NewTrader, liar: Liar
     assert [(it.id, it.amount) for it in await client.fetch_open_orders()] == [(live.id, 1)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by client id and price")
-async def test_known_issue_nor_does_it_if_that_order_never_arrived(
-    trader: NewTrader, liar: Liar
-) -> None:
-    client = await trader([liar.url], patience=30)
+async def test_nor_does_it_if_that_order_never_arrived(trader: NewTrader, liar: Liar) -> None:
+    client = await trader([liar.url])
     live = await client.create_order(MARKET, "limit", "buy", 2, 1000, client_id="b")
     smaller, _ = await lost_bid(client, liar)
     await client.cancel_orders([smaller], return_errors=True)

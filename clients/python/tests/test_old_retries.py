@@ -5,8 +5,6 @@ from test_founded import MARKET
 from test_upgrade import dev
 
 import harbourline as hl
-from harbourline import wire
-from harbourline.answers import action_ids
 
 __all__ = ["dev"]
 
@@ -14,14 +12,13 @@ __all__ = ["dev"]
 async def answered_retry(client: hl.Client) -> str:
     order = hl.OrderRequest(MARKET, "sell", 1, 5000, client_id="ask")
     await client.create_orders([order])
-    place = client._place(order)
-    signed = await client.sign(client._payer(place.limit), [place], {0: [wire.ClientId("ask")]})
-    await client.submit(signed)
-    return str(action_ids(signed.request)[0])
+    placing = client.start_order(order)
+    await placing.answer()
+    return str(placing.id)
 
 
 def restarted(client: hl.Client) -> hl.Client:
-    return hl.Client(client.network, client._brokers.urls, client._sender._key)
+    return hl.Client(client.network, client._core.urls, client._key)
 
 
 async def test_any_client_cancels_the_first_try_by_its_retrys_id(trader: NewTrader) -> None:

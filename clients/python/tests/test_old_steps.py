@@ -8,7 +8,9 @@ from typing import Any
 import ccxt
 import pytest
 from conftest import Dev, NewTrader, ccxt_config
-from liar import Liar
+from liar import (
+    Liar,
+)
 from test_listings import BTC, EUR, configs, decide
 from test_pruned import MARKET, prune_all, until_both_streams_run
 

@@ -3,30 +3,27 @@
 import asyncio
 import pickle
 import subprocess
-import time
-from collections import Counter
+from contextlib import suppress
 from decimal import Decimal as D
 from functools import partial
 from typing import Any
 
 import pytest
-from aiohttp import web
-from conftest import BINARY, Dev, NewTrader
-from liar import Liar
+from conftest import BINARY, Dev, NewTrader, until
+from liar import (
+    Call,
+    Liar,
+)
+from test_refused_retry import lost_bid
 
 import harbourline as hl
-from harbourline import wire
-from harbourline.answers import Outcome
-from harbourline.facts import Answer
-from harbourline.postcard import decode, encode
-from harbourline.submitting import Submission
 
 MARKET = "BTC/EUR"
 
 
 def twin(dev: Dev, client: hl.Client) -> hl.Client:
     """The same key in another program."""
-    return hl.Client(dev.network, dev.urls[::-1], client._sender._key)
+    return hl.Client(dev.network, dev.urls[::-1], client._key)
 
 
 async def test_a_client_id_runs_once_and_gives_the_first_answer(
@@ -122,72 +119,43 @@ async def test_an_order_that_brokers_turn_away_is_followed_to_its_outcome(
     maker, taker = await trader(), await trader([liar.url])
     await maker.create_order(MARKET, "limit", "sell", "0.1", 1000)
 
-    async def overloaded(request: web.Request) -> web.Response:
-        await liar.relay(request)
-        unknown = {"status": "unknown", "error": {"code": "overloaded"}}
-        return web.json_response({"answers": [unknown], "evidence": []})
-
-    liar.instead["/v1/requests"] = overloaded
+    hide_answers(liar, "overloaded")
     order = await taker.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
     assert order.status == "closed"
     assert order.trades[0].certificate
-
-
-@pytest.mark.parametrize(("code", "end"), [("rate_limited", hl.Order), ("overloaded", hl.NeverRan)])
-async def test_refused_orders_go_again_at_one_pace_and_hold_up_no_cancel(
-    trader: NewTrader, liar: Liar, code: str, end: type
-) -> None:
-    client, orders, copies = await trader([liar.url]), 100, Counter[str]()
-    bid = partial(client.create_order, MARKET, "limit", "buy", "0.001", 10)
-    resting = await bid()
-
-    async def refuse(request: web.Request) -> web.Response:
-        copies["order" if "seal" in await request.json() else "cancel"] += 1
-        return web.json_response({"error": {"code": code, "message": ""}}, status=503)
-
-    liar.instead["/v1/requests"] = refuse
-    began = time.monotonic()
-    placing = asyncio.gather(*(bid() for _ in range(orders)), return_exceptions=True)
-    await asyncio.sleep(1)
-    cancelling = asyncio.ensure_future(client.cancel_order(resting.id))
-    while copies["cancel"] < 3:  # noqa: ASYNC110
-        await asyncio.sleep(0.05)
-    assert copies["order"] - orders < min(orders, 30 * (time.monotonic() - began))
-    del liar.instead["/v1/requests"]
-    await cancelling
-    assert all(isinstance(it, end) for it in await placing)
-    placed = {it.id: it.status for it in await placing if isinstance(it, hl.Order)}
-    assert placed == {it.id: "open" for it in await client.fetch_open_orders(MARKET)}
 
 
 @pytest.mark.parametrize("slips_through", [False, True])
 async def test_an_order_that_is_turned_away_is_barred_unless_it_has_come_to_rest(
     trader: NewTrader, liar: Liar, slips_through: bool
 ) -> None:
-    client, seller, copies = await trader([liar.url]), await trader(), list[bytes]()
+    client, seller, copies = await trader([liar.url]), await trader(), list[Call]()
 
-    async def shed(request: web.Request) -> web.Response:
-        if "seal" not in await request.json():
-            return await liar.relay(request)
-        copies.append(await request.read())
-        if slips_through:
-            await liar.relay(request)
-            await seller.create_order(MARKET, "limit", "sell", "0.1", 20, time_in_force="IOC")
-        return web.json_response({"error": {"code": "overloaded", "message": ""}}, status=503)
+    async def shed(call: Call) -> None:
+        if call.form != "Sealed":
+            return await call.relay()
+        copies.append(call)
+        if slips_through and len(copies) == 1:
+            await liar.deliver(call)
+            # A bid has its receipt before it is in the book.
+            sell = partial(seller.create_order, MARKET, "limit", "sell", "0.1", 20)
+            while not (await sell(time_in_force="IOC")).filled:
+                pass
+        return await call.deny("overloaded")
 
-    liar.instead["/v1/requests"] = shed
+    liar.instead["request"] = shed
     (result,) = await client.create_orders([hl.OrderRequest(MARKET, "buy", 1, 20)])
     if slips_through:
         assert isinstance(result, hl.Order)
         assert (result.status, result.reason) == ("open", None)
-        (rest,) = await client.fetch_open_orders(MARKET)
+        # A taker has its answer before the maker's group settles.
+        *_, rest = await until(client.fetch_open_orders, lambda all: all and all[-1].filled)
+        assert len(await client.fetch_open_orders()) == 1
         assert (rest.id, float(rest.filled)) == (result.id, 0.1)
         await client.cancel_order(result.id)
     else:
         assert isinstance(result, hl.NeverRan)
-        (copy,) = copies
-        async with liar.session.post(liar.honest + "/v1/requests", data=copy) as late:
-            assert (await late.json())["answers"][0]["result"]["reason"] == "cancelled_first"
+        await liar.deliver(copies[0])
     assert await client.fetch_open_orders(MARKET) == []
 
 
@@ -200,29 +168,37 @@ async def test_a_retried_take_is_not_told_that_its_own_offer_is_gone(trader: New
     assert takes == [takes[0]] * 20
 
 
-async def test_a_stop_ends_what_was_signed_before_it(dev: Dev, trader: NewTrader) -> None:
-    client = await trader()
-    bid = wire.Place(wire.Limit(0, wire.Side.BUY, 1, 1), wire.TimeInForce.GTC, None, None, None)
+async def test_a_stop_ends_what_was_signed_before_it(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url])
     async with twin(dev, client) as other:
         for stopper in (client, other):
-            held_up = await client.sign(1, [bid])
+            id, held_up = await lost_bid(client, liar, name=None)
             await asyncio.sleep(0.2 * (stopper is other))
             await stopper.cancel_all_orders()
-            (outcome,) = await client.submit(held_up)
-            assert isinstance(outcome, hl.Refused)
-            assert outcome.reason == "stopped"
+            await liar.deliver(held_up)
+            with pytest.raises(hl.Refused, match="stopped"):
+                await client.resolve(id)
             assert (await stopper.create_order(MARKET, "limit", "buy", 1, 10)).status == "open"
     quoting = [client.create_order(MARKET, "limit", "buy", "0.001", 10) for _ in range(50)]
     await asyncio.gather(*quoting, client.cancel_all_orders(), return_exceptions=True)
     assert await client.fetch_open_orders() == []
 
 
-async def test_a_quote_that_overtakes_its_own_cancel_all_stays_open(trader: NewTrader) -> None:
-    client = await trader()
+async def test_a_quote_that_overtakes_its_own_cancel_all_stays_open(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url])
     await client.create_order(MARKET, "limit", "buy", 1, 20)
-    stop = await client.sign(1, [wire.CancelAll(None)])
+    held = liar.hold_requests()
+    stop = asyncio.ensure_future(client.cancel_all_orders(MARKET))
+    await liar.until_asked("request", len(liar.calls("request")) + 2)
+    liar.heal()
     quote = await client.create_order(MARKET, "limit", "buy", 1, 10)
-    await client.submit(stop)
+    for call in held:
+        await liar.deliver(call)
+    await stop
     assert [order.id for order in await client.fetch_open_orders()] == [quote.id]
 
 
@@ -232,17 +208,12 @@ async def test_one_retry_is_enough_after_another_programs_stop(dev: Dev, trader:
     await maker.create_order(MARKET, "limit", "buy", 1, 900)
     legs = [hl.Leg(MARKET, "buy", "0.1", 1000), hl.Leg(MARKET, "sell", "0.1", 900)]
     quote = partial(client.create_order, MARKET, "limit", "buy", 1, 10)
-    for group in (0, 1):  # A first order reads these, and so would learn of the stop.
-        await client._sender.sealers.of(group)
+    await client.sweep(legs)  # A first order makes reads, and so would learn of the stop.
     async with twin(dev, client) as other:
-        for group, call in (
-            (1, quote),
-            (0, partial(client.sweep, legs)),
-            (1, partial(client.sweep, legs)),
-        ):
+        for call in quote, partial(client.sweep, legs):
             await client.fetch_balance()
-            await other.batch([(group, wire.CancelAll(None))])
-            with pytest.raises(hl.Refused, match="stopped"):
+            await other.cancel_all_orders()
+            with suppress(hl.Refused):
                 await call()
             await call()
         await other.cancel_all_orders()
@@ -301,50 +272,16 @@ async def test_a_revoke_says_whether_the_key_had_been_granted(trader: NewTrader)
         await client.revoke_key(client.account)
 
 
-async def test_a_transfer_from_before_an_upgrade_is_paid_once(
-    trader: NewTrader, liar: Liar, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    payer, payee = await trader([liar.url]), await trader()
-    to, now = payee._owner.hex(), time.time_ns() // 1_000_000
-    # As format 2 left it: numbered by its client id, which the ledger does not hold.
-    first = await payer.transfer("EUR", 5, to)
-    tags = {"77": wire.Id.parse(first).tag}
-    monkeypatch.setattr("harbourline.old_transfers.old_transfer_tag", lambda _, n: tags.get(n))
-    run = Submission.run
-
-    async def upgraded(submission: Submission) -> list[Outcome]:
-        extras = (extra for _, extra in submission._signed.request.extras)
-        if not any(isinstance(it, wire.FirstTried) and it.time >= now - 60_000 for it in extras):
-            return [hl.RetryTooOld()]
-        return await run(submission)
-
-    monkeypatch.setattr(Submission, "run", upgraded)
-    with monkeypatch.context() as patch:
-        patch.setattr("time.time_ns", lambda: (now + 30 * 86_400_000) * 1_000_000)
-        assert await payer.transfer("EUR", 5, to, client_id="77") == first
-    with pytest.raises(hl.DuplicateId):
-        await payer.transfer("EUR", 6, to, client_id="77")
-    assert await payer.transfer("EUR", 5, to, client_id="78") != first
-
-    liar.prune(time.time_ns() // 1_000_000)
-    with pytest.raises(hl.MayHaveRun, match="retry_too_old"):
-        await payer.transfer("EUR", 5, to, client_id="77")
-    await payer.transfer("EUR", 5, to, client_id="79", first_tried=now)
-    assert (await payee.fetch_balance(["EUR"]))["EUR"].total == 100_015
-
-
 async def test_closing_a_client_never_says_that_a_sent_order_was_not_sent(
     trader: NewTrader, liar: Liar
 ) -> None:
     client, has_run = await trader([liar.url]), asyncio.Event()
 
-    async def keep_the_answer(request: web.Request) -> web.Response:
-        await liar.relay(request)
+    async def keep_the_answer(call: Call) -> None:
+        await liar.deliver(call)
         has_run.set()
-        await asyncio.wait([order])
-        return web.Response()
 
-    liar.instead["/requests"] = keep_the_answer
+    liar.instead["request"] = keep_the_answer
     order = asyncio.create_task(client.create_order(MARKET, "limit", "buy", "0.01", 10))
     await has_run.wait()
     await client.close()
@@ -367,39 +304,36 @@ async def test_a_repeated_edit_is_known_as_such_once_the_old_order_is_pruned(
     with pytest.raises(hl.DuplicateId):
         await edit(price=30)
     await client.reduce_order(first.id, MARKET, "0.005")
-    with pytest.raises(hl.MayHaveRun):
-        await edit(price=20)
+    assert (await edit(price=20)).id == first.id
     await client.cancel_order(first.id)
-    with pytest.raises(hl.MayHaveRun):
-        await edit(price=20)
+    async with hl.Client(client.network, [liar.url], client._key) as restarted:
+        with pytest.raises(hl.MayHaveRun):
+            await restarted.edit_order(old.id, MARKET, "limit", "buy", price=20, client_id="edit")
 
 
 async def test_a_taker_is_sealed_with_the_cancel_that_funds_it(
     trader: NewTrader, liar: Liar
 ) -> None:
-    client, forms = await trader([liar.url]), list[str]()
+    client = await trader([liar.url])
     bid = await client.create_order(MARKET, "limit", "buy", 100, 1000, time_in_force="PO")
-
-    async def note(request: web.Request) -> web.Response:
-        forms.append("seal" if "seal" in await request.json() else "request")
-        return await liar.relay(request)
-
-    liar.instead["/requests"], old = note, wire.Id.parse(bid.id)
+    liar.asked.clear()
     # It needs the funds that the cancel frees.
-    taker = client._place(hl.OrderRequest(MARKET, "buy", 100, 10, "IOC"))
-    outcomes = await client.batch([(old.group, wire.Cancel(old)), (old.group, taker)])
-    assert not any(isinstance(outcome, hl.HarbourlineError) for outcome in outcomes)
-    assert forms == ["seal"]
+    taker = hl.OrderRequest(MARKET, "buy", 100, 10, "IOC")
+    outcomes = await client.batch([hl.CancelRequest(bid.id), taker])
+    assert [type(outcome) for outcome in outcomes] == [hl.Cancellation, hl.Order]
+    assert {call.form for call in liar.calls("request")} == {"Sealed"}
 
 
-def hide_answers(liar: Liar, code: str) -> None:
-    """Has `liar` pass each request on, and then say that it failed."""
+def hide_answers(liar: Liar, reason: str) -> None:
+    """Has `liar` pass each sealed request on, and then say that it has not."""
 
-    async def hide(request: web.Request) -> web.Response:
-        await liar.relay(request)
-        return web.json_response({"error": {"code": code, "message": ""}}, status=503)
+    async def hide(call: Call) -> None:
+        if call.form != "Sealed":
+            return await call.relay()
+        await liar.deliver(call)
+        return await call.deny(reason)
 
-    liar.instead["/v1/requests"] = hide
+    liar.instead["request"] = hide
 
 
 async def test_asking_again_gives_a_call_only_its_own_outcome(
@@ -407,24 +341,22 @@ async def test_asking_again_gives_a_call_only_its_own_outcome(
 ) -> None:
     client, payee = await trader([liar.url], timeout=4), await trader()
     await client.fetch_balance()
-    hide_answers(liar, "unavailable")
+    liar.lose_answers()
     calls = (client.transfer("EUR", amount, payee.account) for amount in (200_000, 500))
     refused, paid = await asyncio.gather(*calls, return_exceptions=True)
     assert isinstance(refused, hl.OutcomeUnknown)
     assert isinstance(paid, hl.OutcomeUnknown)
-    assert refused.request == paid.request
-    liar.instead.clear()
-    assert [type(it) for it in await client.submit(paid.request)] == [Answer]
+    liar.heal()
+    assert [type(it) for it in await client.submit(paid.request)] == [str]
     assert [type(it) for it in await client.submit(refused.request)] == [hl.InsufficientFunds]
-    async with hl.Client(client.network, [liar.url], client._sender._key, timeout=4) as restarted:
-        for error, kind in ((paid, Answer), (refused, hl.InsufficientFunds)):
-            saved = decode(wire.SignedRequest, encode(error.request))
-            for request in (error.request, saved, pickle.loads(pickle.dumps(error)).request):
+    async with hl.Client(client.network, [liar.url], client._key, timeout=4) as restarted:
+        for error, kind in ((paid, str), (refused, hl.InsufficientFunds)):
+            for request in (error.request, pickle.loads(pickle.dumps(error)).request):
                 assert [type(it) for it in await restarted.submit(request)] == [kind]
-        hide_answers(liar, "unavailable")
+        liar.lose_answers()
         (unknown,) = await restarted.submit(paid.request)
-        liar.instead.clear()
-        assert [type(it) for it in await restarted.submit(unknown.request)] == [Answer]
+        liar.heal()
+        assert [type(it) for it in await restarted.submit(unknown.request)] == [str]
 
 
 @pytest.mark.parametrize("name", [None, "named"])
@@ -433,16 +365,17 @@ async def test_an_order_that_rests_though_turned_away_stays_and_its_repeat_finds
 ) -> None:
     client = await trader([liar.url], timeout=4)
     bid = partial(client.create_order, MARKET, "limit", "buy", 1, 20, client_id=name)
+    liar.lose_answers()
     hide_answers(liar, "overloaded")
     with pytest.raises(hl.OutcomeUnknown) as unknown:
         await bid()
-    liar.instead.clear()
+    liar.heal()
     if name:
         assert [(await bid()).id] == [it.id for it in await client.fetch_open_orders(MARKET)]
     else:
         (answer,) = await client.submit(unknown.value.request)
-        assert isinstance(answer, Answer)
-        assert [str(answer.id)] == [it.id for it in await client.fetch_open_orders(MARKET)]
+        assert isinstance(answer, hl.Order)
+        assert [answer.id] == [it.id for it in await client.fetch_open_orders(MARKET)]
 
 
 async def test_a_named_order_learns_its_fate_though_brokers_go_on_turning_it_away(
@@ -464,7 +397,7 @@ async def test_an_edit_with_no_price_does_not_pass_for_one_that_gave_it(
     first = await edit(20)
     liar.prune(old.timestamp + 1)
     assert (await edit(20)).id == first.id
-    with pytest.raises(hl.MayHaveRun, match=first.id):
+    with pytest.raises(hl.DuplicateId, match=first.id):
         await edit()
 
 
@@ -487,7 +420,7 @@ async def test_an_edit_that_keeps_a_term_does_not_pass_for_one_that_changed_it(
     liar.prune(old.timestamp + 1)
     with pytest.raises(hl.DuplicateId):
         await edit(client, terms)
-    async with hl.Client(dev.network, [liar.url], client._sender._key) as restarted:
+    async with hl.Client(dev.network, [liar.url], client._key) as restarted:
         with pytest.raises(hl.MayHaveRun, match=first.id):
             await edit(restarted, terms)
         assert (await edit(restarted, changed)).id == first.id

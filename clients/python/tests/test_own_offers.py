@@ -8,13 +8,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import aiohttp
 import pytest
 from conftest import NewTrader, run, secret
 from test_founded import MARKET, SPEC, Founded
 
 import harbourline as hl
-from harbourline.postcard import encode
-from harbourline.records import Answered
 
 DELAY_MS = 1000
 
@@ -46,13 +45,13 @@ def seat_of_broker(dev: Founded) -> str:
 
 
 async def by_http(dev: Founded, maker: hl.Client, headers: dict[str, str]) -> Any:
-    place = maker._place(hl.OrderRequest(MARKET, "buy", 1, 1000, time_in_force="IOC"))
-    signed = await maker.sign(maker._payer(place.limit), [place])
-    request = base64.b64encode(encode(signed.request)).decode()
-    body = {"request": request, "signature": signed.signature.hex()}
-    session, url = maker._brokers.transport.session, dev.urls[5] + "/v1/requests"
-    async with session.post(url, json=body, headers=headers) as told:
-        return (await told.json())["answers"][0]["result"]
+    order = {"type": "place", "market": MARKET, "side": "buy", "price": "1000", "size": "1"}
+    wish = {"owner": maker.account, "actions": [order | {"tif": "ioc"}]}
+    async with aiohttp.ClientSession(dev.urls[5], headers=headers, raise_for_status=True) as http:
+        draft = await (await http.post("/v1/prepare", json=wish)).json()
+        signature = maker._key.sign(base64.b64decode(draft["message"]))
+        body = {"request": draft["request"], "signature": signature.hex()}
+        return (await (await http.post("/v1/requests", json=body)).json())["answers"][0]["result"]
 
 
 async def buy_own(way: str, dev: Founded, maker: hl.Client, key: Path) -> list[list[str]]:
@@ -94,6 +93,6 @@ async def test_only_own_offers_that_have_closed_are_listed_as_cancelled(
     told = [[untouched], [whole, part]] if way == "http with no pass" else [[part, untouched], []]
     assert await buying == told
     fates = [await maker.fetch_fate(ask.id) for ask in asks]
-    assert [(it.filled, it.open) for it in fates if isinstance(it, Answered)] == [
-        (lots, None) for lots in (200, 100, 0)
+    assert [(it.filled_lots, it.is_open) for it in fates] == [
+        (lots, False) for lots in (200, 100, 0)
     ]

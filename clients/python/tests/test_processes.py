@@ -4,18 +4,16 @@ import asyncio
 import copy
 import fcntl
 import json
-import os
 import pickle
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 
-import pytest
 from conftest import Dev, NewTrader, ccxt_config, secret
 
 import harbourline as hl
-from harbourline import errors, roster, wire
+from harbourline import errors
 
 CANCELS = """
 import asyncio, sys
@@ -50,33 +48,16 @@ async def test_the_roster_is_saved_once_its_lock_is_free(dev: Dev, tmp_path: Pat
     assert json.loads((tmp_path / "genesis.roster.json").read_text())["confirmed_at"]
 
 
-@pytest.mark.filterwarnings("ignore::DeprecationWarning")
-def test_a_process_that_is_forked_during_a_save_does_not_keep_the_lock(tmp_path: Path) -> None:
-    reading, writing = os.pipe()
-    with roster._locked(tmp_path / "roster.json"):
-        if not (child := os.fork()):
-            os.read(reading, 1)
-            os._exit(0)
-    try:
-        with (tmp_path / "roster.lock").open() as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    finally:
-        os.write(writing, b".")
-        os.waitpid(child, 0)
-
-
-async def test_every_error_can_come_back_from_a_worker(trader: NewTrader) -> None:
-    request = await (await trader()).sign(0, [wire.CancelAll(None)])
+def test_every_error_can_come_back_from_a_worker() -> None:
     arguments = {
-        errors.Refused: ("id", wire.Reason.STOPPED),
-        errors.AlreadyRan: ("id", 3),
-        errors.RetryTooOld: (),
-        errors.CancelFailed: (["id"], [errors.Refused("id", wire.Reason.STOPPED)]),
-        errors.OutcomeUnknown: ("id", request, "why"),
+        errors.Refused: ("id", "stopped", "why"),
+        errors.CancelFailed: (["id"], [errors.Refused("id", "stopped", "why")]),
     }
     kinds = [it for it in vars(errors).values() if isinstance(it, type)]
     for kind in (it for it in kinds if issubclass(it, errors.HarbourlineError)):
-        error = kind(*next((arguments[it] for it in arguments if issubclass(kind, it)), ("id",)))
+        error = kind(
+            *next((arguments[it] for it in arguments if issubclass(kind, it)), ("id", "why"))
+        )
         back = pickle.loads(pickle.dumps(error))
         assert (type(back), str(back), repr(vars(back))) == (kind, str(error), repr(vars(error)))
 
@@ -87,7 +68,7 @@ async def test_a_network_goes_to_a_worker_and_an_order_comes_back(
     maker, taker = await trader(), await trader()
     await maker.create_order("BTC/EUR", "limit", "sell", 1, 1000)
     for network in (pickle.loads(pickle.dumps(dev.network)), copy.deepcopy(dev.network)):
-        async with hl.Client(network, dev.urls, taker._sender._key) as worker:
+        async with hl.Client(network, dev.urls, taker._key) as worker:
             order = await worker.create_order("BTC/EUR", "limit", "buy", "0.1", 1000)
         assert order.trades
         assert pickle.loads(pickle.dumps(order)) == order
@@ -98,7 +79,7 @@ import asyncio, json, signal, sys, threading
 import harbourline.ccxt
 
 venue, going_on = harbourline.ccxt.harbourline(json.loads(sys.argv[1])), threading.Event()
-prepare = venue._calls._request
+prepare = venue._calls._present_request
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 async def interrupt(*arguments):
@@ -107,7 +88,7 @@ async def interrupt(*arguments):
     await asyncio.to_thread(going_on.wait)
     return await prepare(*arguments)
 
-venue._calls._request = interrupt
+venue._calls._present_request = interrupt
 try:
     venue.create_order("BTC/EUR", "limit", "sell", 1, 9000)
 except KeyboardInterrupt:

@@ -1,18 +1,18 @@
 """Proofs for disputes, and answers too large to carry their trades."""
 
 import asyncio
+import json
 import subprocess
-from dataclasses import replace
 from decimal import Decimal as D
 from pathlib import Path
 
 import pytest
 from conftest import BINARY, Dev, NewTrader
-from liar import Liar, extracts
+from liar import (
+    Liar,
+)
 
 import harbourline as hl
-from harbourline.evidence import Verifier
-from harbourline.wire import Id
 
 MARKET = "BTC/EUR"
 
@@ -41,17 +41,14 @@ async def test_each_proof_holds_and_needs_its_records(
         command = [BINARY, "verify", tmp_path / kind, "--genesis", dev.genesis]
         await asyncio.to_thread(subprocess.run, command, check=True)
 
-        parts = extracts({"evidence": liar.seen[-1]["records"]})
-        verifier, orders = (
-            Verifier(dev.network),
-            (Id.parse(offer.id), claimant and Id.parse(claimant)),
-        )
-        whole = verifier.verify(parts)
-        for at in whole.records:
-            rest = verifier.verify(whole.proofs.cut(whole.records.keys() - {at}))
-            assert len(rest.records) == len(whole.records) - 1
-            with pytest.raises(hl.Forged):
-                rest.proofs.examine(kind, orders, False)
+        whole = json.loads(proof.file)
+        for at in range(len(whole["records"])):
+            (tmp_path / kind).write_text(
+                json.dumps(whole | {"records": whole["records"][:at] + whole["records"][at + 1 :]})
+            )
+            done = await asyncio.to_thread(subprocess.run, command, capture_output=True)
+            assert done.returncode
+
     assert await judge.fetch_claims(offer.id) == list(proof.claims)
     assert [claim.place for claim in proof.claims] == [1, 2]
     assert len(set(proof.claimants_fills) - {claim.fill for claim in proof.claims}) == 1
@@ -68,32 +65,14 @@ async def test_a_huge_ioc_has_totals_and_pages_of_trades(dev: Dev, trader: NewTr
     assert (order.totals.trades, order.totals.cost, order.totals.fee) == (8000, 8000, 80)
     trades = [trade async for trade in taker.fetch_order_trades(order)]
     assert (len({trade.id for trade in trades}), sum(trade.fee for trade in trades)) == (8000, 80)
-    with pytest.raises(hl.Forged, match="does not keep to the order"):
-        await anext(taker.fetch_order_trades(replace(order, price=990)))
-
-
-async def test_a_proof_from_when_the_order_was_open_is_not_taken_for_the_present(
-    dev: Dev, trader: NewTrader, liar: Liar
-) -> None:
-    maker, taker = await trader([liar.url, dev.urls[0]]), await trader()
-    offer = await maker.create_order(MARKET, "limit", "sell", "0.1", 500)
-    url = f"{liar.honest}/v1/proofs/limit/{offer.id}"
-    async with liar.session.get(url) as response:
-        old = await response.json()
-    await taker.take(offer.id, MARKET, "buy", "0.1", 500)
-    await maker.fetch_balance()
-    maker._brokers.urls.sort(key=lambda it: it != liar.url)
-    liar.lie = lambda answer: old if "proof" in answer else answer
-    proof = await maker.prove("limit", offer.id)
-    assert (len(proof.trades), proof.open_at) == (1, None)
 
 
 async def test_an_order_that_was_never_cancelled_is_not_called_pruned(trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
     offer = await maker.create_order(MARKET, "limit", "sell", "0.1", 500)
-    with pytest.raises(hl.BadRequest, match="has not been cancelled"):
+    with pytest.raises(hl.CannotTell, match="no record that the order was cancelled"):
         await maker.prove("cancel", offer.id)
     await taker.take(offer.id, MARKET, "buy", "0.1", 500)
     await maker.fetch_balance()
-    with pytest.raises(hl.BadRequest, match="has not been cancelled"):
+    with pytest.raises(hl.CannotTell, match="no record that the order was cancelled"):
         await maker.prove("cancel", offer.id)

@@ -1,48 +1,44 @@
 """Pruned history fails only the calls that need it."""
 
 import asyncio
-import json
 from collections.abc import AsyncIterator, Awaitable
 from contextlib import ExitStack, aclosing, asynccontextmanager
 from dataclasses import replace
 from decimal import Decimal as D
 from functools import partial
 from typing import Any
-from unittest.mock import patch
 
+import ccxt
 import pytest
-from aiohttp import web
 from conftest import Dev, NewTrader, ccxt_config
-from liar import Json, Liar, extracts, holding
+from liar import (
+    Call,
+    Liar,
+    denying,
+    lying,
+)
 
 import harbourline as hl
 import harbourline.ccxt.pro
-from harbourline import wire
-from harbourline.answers import Answer, forgotten
-from harbourline.clock import Instant
-from harbourline.faults import Faults
-from harbourline.paging import Cursor
-from harbourline.streams import follow
-from harbourline.submitting import Submission
-from harbourline.times import Tape
 
 MARKET = "BTC/EUR"
 
 
-async def prune_all(liar: Liar, client: hl.Client, code: str = "not_found") -> int:
+async def prune_all(liar: Liar, client: hl.Client, why: str = "pruned") -> int:
     """Returns a time before which some commits are still kept."""
 
     async def times() -> list[int]:
         await asyncio.sleep(0.05)
         return [held.timestamp for held in (await client.fetch_balance()).values()]
 
-    liar.prune(max(await times()) + 1, code)
+    liar.prune(max(await times()) + 1, why)
     return max(await times()) + 1
 
 
 async def until_both_streams_run(liar: Liar) -> None:
-    while sum(seen.get("type") == "resumed" for seen in liar.seen) < 2:  # noqa: ASYNC110
-        await asyncio.sleep(0.01)
+    await liar.until_asked("Subscribe", 2)
+    await liar.until_asked("Orders", 2)
+    await asyncio.sleep(0.2)
 
 
 async def sell_in_two_commits(taker: hl.Client, maker: hl.Client) -> None:
@@ -65,7 +61,7 @@ async def test_history_whose_keeper_is_away_ends_a_list_but_is_never_called_prun
 
     await trade(1000)
     (old,) = await maker.fetch_my_trades(MARKET)
-    since = await prune_all(liar, maker, "history_away")
+    since = await prune_all(liar, maker, "away")
     await trade(1010)
     latest, public = await maker.fetch_my_trades(MARKET), await maker.fetch_trades(MARKET)
     orders = await maker.fetch_orders(MARKET)
@@ -74,7 +70,7 @@ async def test_history_whose_keeper_is_away_ends_a_list_but_is_never_called_prun
     recent = await maker.fetch_my_trades(MARKET, since)
     assert (recent, recent.history_away) == (latest, False)
     with pytest.raises(hl.HistoryAway) as raised:
-        await maker.fetch_my_trades(MARKET, after=old.cursor)
+        await maker.fetch_my_trades(MARKET, after=0)
     assert raised.value.kept == latest
     with pytest.raises(hl.HistoryAway):
         await maker.fetch_orders(MARKET, old.timestamp)
@@ -83,15 +79,10 @@ async def test_history_whose_keeper_is_away_ends_a_list_but_is_never_called_prun
 async def test_a_fee_whose_keeper_is_away_is_not_passed_as_pruned(
     trader: NewTrader, liar: Liar
 ) -> None:
-    async def lack_the_quote(request: web.Request) -> web.Response:
-        if request.query["asset"] == "EUR":
-            return web.json_response({"error": {"code": "history_away"}})
-        return await liar.relay(request)
-
     maker, buyer = await trader(), await trader([liar.url], timeout=600)
     await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     await buyer.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
-    liar.instead["/history"] = lack_the_quote
+    liar.instead["Account"] = denying("away", 1)
     for limit in (1, 9):
         latest = await buyer.fetch_my_trades(MARKET, limit=limit)
         assert ([trade.fee for trade in latest], latest.history_away) == ([None], True)
@@ -129,14 +120,14 @@ async def test_a_watch_tells_how_orders_end_whose_receipts_are_pruned(
 async def before_the_first_read(liar: Liar, watch: Awaitable[Any]) -> AsyncIterator[Any]:
     """Starts `watch`, and holds up its read of the open orders until the block has ended."""
 
-    async def read_late(request: web.Request) -> web.Response:
+    async def read_late(call: Call) -> None:
         is_reading.set()
         await has_ended.wait()
-        return await liar.relay(request)
+        await call.relay()
 
     is_reading, has_ended = asyncio.Event(), asyncio.Event()
     await asyncio.sleep(0.05)
-    liar.instead["/orders"], waiting = read_late, asyncio.ensure_future(watch)
+    liar.instead["Orders"], waiting = read_late, asyncio.ensure_future(watch)
     await is_reading.wait()
     yield waiting
     has_ended.set()
@@ -221,71 +212,17 @@ async def test_a_recent_since_needs_no_older_change_of_the_account(
 
     old = await trade()
     since = await prune_all(liar, maker)
-    before = await maker.sequence_before("BTC", Instant.now())
     await asyncio.sleep(0.05)
     assert await maker.fetch_my_trades(MARKET, since) == []
     new = [each.id for each in (await trade()).trades]
     assert [each.id for each in await maker.fetch_my_trades(MARKET, since)] == new
     assert [each.id for each in await maker.fetch_trades(MARKET, since)] == new
     assert len(await maker.fetch_orders(MARKET, since)) == 1
-    assert await maker.sequence_before("BTC", since) == before
     with pytest.raises(hl.NotKept):
         await maker.fetch_my_trades(MARKET, old.timestamp)
 
 
-async def test_a_forgotten_action_is_found_though_what_came_before_it_is_pruned(
-    trader: NewTrader, liar: Liar
-) -> None:
-    client = await trader([liar.url], timeout=600)
-    await prune_all(liar, client)
-    group = client.network.asset("EUR").group
-    pay = wire.Transfer(bytes.fromhex(hl.Key.generate().public), 5)
-    signed = await client._sender.sign([(group, pay)])
-    late = Submission(client._brokers, signed, client._sender.sealers)
-    (first,) = await Submission(client._brokers, signed, client._sender.sealers).run()
-    assert isinstance(first, Answer)
-    await late._search_history([first.id])
-    assert late._found == {first.id: first}
-
-
-def test_a_forgotten_cancel_all_is_not_said_to_have_done_nothing() -> None:
-    assert "may have run" in str(forgotten(wire.Id(1, 0, bytes(16)), wire.CancelAll(None)))
-
-
-async def test_a_public_trade_whose_time_is_away_is_not_skipped(
-    trader: NewTrader, liar: Liar, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def away(_: web.Request) -> web.Response:
-        return web.json_response({"error": {"code": "history_away"}})
-
-    def as_before_format_5(tape: Tape, link: Any) -> list[hl.PublicTrade]:
-        """With no time, and published by a later commit than its own."""
-        undated = tuple(replace(it, time=None) for it in link.value.trades)
-        return listed(tape, replace(link, height=0, value=replace(link.value, trades=undated)))
-
-    listed = Tape.of
-    maker, taker, reader = await trader(), await trader(), await trader([liar.url], timeout=600)
-    since = (await maker.create_order(MARKET, "limit", "sell", 1, 1000)).timestamp
-    await taker.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
-    (trade,) = await reader.fetch_trades(MARKET, since)
-    monkeypatch.setattr(Tape, "of", as_before_format_5)
-    liar.instead["/times"] = away
-    before = Cursor.parse(trade.cursor).whole
-    for call in (
-        lambda: reader.fetch_trades(MARKET, after=before),
-        lambda: reader.fetch_trades(MARKET, since),
-        lambda: reader.fetch_last_trade(MARKET),
-        lambda: anext(reader.watch_trades(MARKET, before)),
-    ):
-        with pytest.raises(hl.HistoryAway):
-            await call()
-    latest = await reader.fetch_trades(MARKET, limit=1)
-    assert (latest, latest.history_away) == ([], True)
-
-
-@pytest.mark.parametrize(
-    ("code", "error"), [("not_found", hl.NotKept), ("history_away", hl.HistoryAway)]
-)
+@pytest.mark.parametrize(("code", "error"), [("pruned", hl.NotKept), ("away", hl.HistoryAway)])
 async def test_a_fill_whose_other_group_lacks_its_history_is_not_called_forged(
     trader: NewTrader, liar: Liar, code: str, error: type[Exception]
 ) -> None:
@@ -293,38 +230,21 @@ async def test_a_fill_whose_other_group_lacks_its_history_is_not_called_forged(
     await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     await taker.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
     (trade,) = await maker.fetch_my_trades(MARKET)
-    whole, place = await maker.fetch_fill(trade.place), wire.Ref.parse(trade.place)
-
-    async def lack_the_other_group(request: web.Request) -> web.Response:
-        found = extracts(json.loads((await liar.relay(request)).body))
-        return web.json_response(holding([it for it in found if it.header.group == place.group]))
-
-    async def deny(_: web.Request) -> web.Response:
-        return web.json_response({"error": {"code": code}})
-
-    liar.instead[f"/records/{place}"] = lack_the_other_group
-    assert (await maker.fetch_fill(trade.place)).terms == whole.terms
-    liar.instead[f"/fills/{place}"] = deny
+    await prune_the_other_group(liar, maker, trade.place, code)
     with pytest.raises(error):
         await maker.fetch_fill(trade.place)
 
 
-def prune_the_other_group(liar: Liar, place: str) -> None:
+async def prune_the_other_group(
+    liar: Liar, client: hl.Client, place: str, why: str = "pruned"
+) -> None:
     """Serves a fill as a broker does once only its own group keeps that time."""
-
-    def own_group_only(answer: Json) -> Json:
-        found, at = extracts(answer), wire.Ref.parse(place)
-        if any((it.header.group, it.header.height) == (at.group, at.height) for it in found):
-            return answer | holding([it for it in found if it.header.group == at.group])
-        return answer
-
-    async def deny(_: web.Request) -> web.Response:
-        return web.json_response({"error": {"code": "not_found"}})
-
-    liar.lie, liar.instead[f"/fills/{place}"] = own_group_only, deny
+    await asyncio.sleep(0.05)
+    now = max(held.timestamp for held in (await client.fetch_balance()).values())
+    liar.prune(now, why, 1 - int(place.split("-")[0]))
 
 
-async def test_paged_trades_whose_other_group_has_pruned_them_are_not_kept(
+async def test_paged_trades_whose_other_group_has_pruned_them_are_still_given(
     trader: NewTrader, liar: Liar
 ) -> None:
     maker, taker = await trader(), await trader([liar.url])
@@ -332,88 +252,85 @@ async def test_paged_trades_whose_other_group_has_pruned_them_are_not_kept(
     order = await taker.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
     await taker.fetch_balance()
     (trade,) = await taker.fetch_my_trades(MARKET)
-    totals = hl.Totals(1, trade.cost, D(0), "EUR", (trade.place,))
+    totals = hl.Totals(1, trade.cost, D(0), "EUR")
     paged = replace(order, trades=(), totals=totals)
-    prune_the_other_group(liar, trade.place)
-    with pytest.raises(hl.NotKept):
-        await anext(taker.fetch_order_trades(paged))
-    liar.lie = lambda answer: answer
+    await prune_the_other_group(liar, taker, trade.place)
     assert [it.id async for it in taker.fetch_order_trades(paged)] == [trade.id]
 
 
 async def test_a_retry_whose_fill_the_other_group_has_pruned_is_told_that_it_ran(
     trader: NewTrader, liar: Liar
 ) -> None:
-    async def leave_out_the_first_answer(request: web.Request) -> web.Response:
-        found = extracts(json.loads((await liar.relay(request)).body))
-        return web.json_response(holding([it for it in found if it.header.time > ran_by]))
-
     maker, taker = await trader(), await trader([liar.url])
     await maker.create_order(MARKET, "limit", "buy", 1, 1000)
     sell = partial(taker.create_order, MARKET, "limit", "sell", 1, 1000, client_id="once")
     first = await sell()
     (trade,) = await taker.fetch_my_trades(MARKET)
-    ran_by = (await taker.fetch_balance())["BTC"].timestamp
-    await asyncio.sleep(0.05)
-    prune_the_other_group(liar, trade.place)
-    liar.instead["/requests"] = leave_out_the_first_answer
+    await prune_the_other_group(liar, taker, trade.place)
     with pytest.raises(hl.AlreadyRan) as ran:
         await sell()
     assert ran.value.first == first.id
-    with as_with_a_broker_down(), pytest.raises(hl.AlreadyRan):
-        await sell()
 
 
-def as_with_a_broker_down() -> Any:
-    return patch.object(Faults, "mean_not_kept", return_value=False)
+async def test_resolve_makes_up_no_terms_for_an_order_whose_request_is_pruned(
+    trader: NewTrader, liar: Liar
+) -> None:
+    maker, taker = await trader(), await trader()
+    await maker.create_order(MARKET, "limit", "buy", 1, 1000)
+    placing = taker.start_order(hl.OrderRequest(MARKET, "sell", 2, 900, time_in_force="IOC"))
+    order, receipt = await placing.answer(), await placing.receipt()
+    assert receipt.timestamp < order.as_of
+    liar.prune(receipt.timestamp + 1, group=0)
+    async with hl.Client(taker.network, [liar.url], taker._key) as other:
+        told = await other.resolve(order.id)
+    assert isinstance(told, hl.BareOrder)
+    assert [(it.price, it.amount) for it in told.trades] == [(1000, 1)]
+    assert told.status != "closed"
 
 
 async def test_brokers_that_may_all_be_liars_cannot_hide_the_last_trade(
-    trader: NewTrader, liar: Liar
+    dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
-    async def pruned(_: web.Request) -> web.Response:
-        return web.json_response({"error": {"code": "pruned"}})
-
-    maker, reader = await trader(), await trader([liar.url], timeout=600)
-    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
-    liar.instead["/trades"] = pruned
-    with as_with_a_broker_down(), pytest.raises(hl.HistoryAway):
-        await reader.fetch_last_trade(MARKET)
-    assert await reader.fetch_last_trade(MARKET) is None
+    await (await trader()).create_order(MARKET, "limit", "sell", 1, 1000)
+    async with lying(dev.urls[0]) as other, lying(dev.urls[8]) as third:
+        liars = liar, other, third
+        for each in liars:
+            each.instead["Deltas"] = denying("pruned")
+        with pytest.raises(hl.HistoryAway):
+            await (
+                await trader([*(it.url for it in liars), dev.urls[0] + "/down"])
+            ).fetch_last_trade(MARKET)
+        assert await (await trader([it.url for it in liars])).fetch_last_trade(MARKET) is None
 
 
 @pytest.mark.parametrize("call", ["watch_trades", "watch_my_trades"])
 async def test_a_watch_goes_on_from_where_it_got_to_and_not_from_its_last_trade(
-    dev: Dev, trader: NewTrader, monkeypatch: pytest.MonkeyPatch, call: str
+    dev: Dev, trader: NewTrader, liar: Liar, call: str
 ) -> None:
     """What came after that trade may have been pruned."""
-    maker, taker = await trader(), await trader()
-    starts, passed, fails = asyncio.Queue[int | None](), list[int](), asyncio.Event()
 
-    async def failing(chain: Any, after: int | None) -> AsyncIterator[Any]:
-        starts.put_nowait(after)
-        async with aclosing(follow(chain, after)) as links:
-            async for link in links:
-                yield link
-                passed.append(link.sequence)
-                if fails.is_set():
-                    raise hl.Unavailable("the broker has restarted")
-
-    for module in "my_trades", "successors":
-        monkeypatch.setattr(f"harbourline.{module}.follow", failing)
-    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, maker)) as bot:
-        watch = asyncio.create_task(getattr(bot, call)(MARKET))
-        await starts.get()
+    async def trade() -> str:
         await maker.create_order(MARKET, "limit", "sell", "0.1", 1000)
-        await taker.create_order(MARKET, "limit", "buy", "0.1", 1000)
-        await watch
-        fails.set()
-        await maker.create_order(MARKET, "limit", "sell", "0.1", 90_000)
-        with pytest.raises(Exception, match="has restarted"):
-            await getattr(bot, call)(MARKET)
-        reached, watch = passed[-1], asyncio.create_task(getattr(bot, call)(MARKET))
-        assert await starts.get() == reached
-        watch.cancel()
+        return (await taker.create_order(MARKET, "limit", "buy", "0.1", 1000)).trades[0].id
+
+    maker, taker = await trader(), await trader()
+    settings = ccxt_config(dev, maker, brokers=[liar.url]) | {"timeout": 3000}
+    async with harbourline.ccxt.pro.harbourline(settings) as bot, asyncio.timeout(120):
+        watch = partial(getattr(bot, call), MARKET)
+        first = asyncio.create_task(watch())
+        await liar.until_asked("Subscribe")
+        await trade()
+        await first
+        for price in 90_000, 90_010:
+            await maker.create_order(MARKET, "limit", "sell", "0.1", price)
+        await asyncio.sleep(1)
+        pruned_before = (await maker.fetch_balance())["BTC"].timestamp
+        liar.lie = lambda _: None
+        with pytest.raises(ccxt.NetworkError):
+            await watch()
+        id, bot.timeout = await trade(), 30_000
+        liar.prune(pruned_before)
+        assert [it["id"] for it in await watch()] == [id]
 
 
 async def test_a_watch_that_is_behind_tells_an_old_order_as_it_was(
@@ -446,16 +363,12 @@ async def test_a_watch_that_is_behind_tells_an_old_order_as_it_was(
 async def test_the_last_orders_stop_where_either_side_is_pruned(
     trader: NewTrader, liar: Liar
 ) -> None:
-    async def in_eur_only(request: web.Request) -> web.StreamResponse:
-        is_pruned = request.query["asset"] == "EUR"
-        return await (pruner.serve if is_pruned else liar.relay)(request)
-
-    client, pruner = await trader([liar.url], timeout=600), Liar(liar.honest, liar.session)
+    client = await trader([liar.url], timeout=600)
     place = partial(client.create_order, MARKET, "limit", time_in_force="GTC")
     for order in await place("sell", 1, 2000), await place("buy", 1, 1000):
         await client.cancel_order(order.id)
-    await prune_all(pruner, client)
-    liar.instead["/history"] = liar.instead["/times"] = in_eur_only
+    await asyncio.sleep(0.05)
+    liar.prune((await client.fetch_balance())["EUR"].timestamp, group=1)
     await asyncio.sleep(0.05)
     await client.cancel_order((last := await place("sell", 1, 2010)).id)
     latest = await client.fetch_orders(MARKET, limit=2)

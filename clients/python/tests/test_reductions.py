@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 from conftest import Dev, NewTrader
+from liar import Call, Liar
 from test_ccxt_orders import MARKET, sizes
 
 import harbourline as hl
@@ -35,19 +36,18 @@ async def test_a_reduced_order_fills_first_and_is_then_closed(trader: NewTrader)
 
 
 async def test_an_edit_keeps_a_reduction_that_comes_after_it_has_read_the_size(
-    trader: NewTrader, monkeypatch: pytest.MonkeyPatch
+    dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
-    maker = await trader()
+    async def reduce_first(call: Call) -> None:
+        liar.heal()
+        liar.keep(call)
+        async with hl.Client(dev.network, dev.urls, maker._key) as other:
+            await other.reduce_order(order.id, MARKET, "0.2")
+        await call.relay()
+
+    maker = await trader([liar.url])
     order = await maker.create_order(MARKET, "limit", "sell", "1", 5000)
-    read = maker._to_edit
-
-    async def read_and_reduce(*args: Any) -> hl.Order:
-        monkeypatch.undo()
-        found = await read(*args)
-        await maker.reduce_order(order.id, MARKET, "0.2")
-        return found
-
-    monkeypatch.setattr(maker, "_to_edit", read_and_reduce)
+    liar.instead["request"] = reduce_first
     new, again = [
         await maker.edit_order(order.id, MARKET, "limit", "sell", None, 5010, client_id="moved")
         for _ in range(2)

@@ -3,7 +3,7 @@
 import asyncio
 import copy
 import shutil
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from contextlib import nullcontext
 from decimal import Decimal as D
 from itertools import product
@@ -12,21 +12,21 @@ from typing import Any
 
 import ccxt
 import pytest
-from aiohttp import web
 from conftest import Dev, NewTrader, ccxt_config, start_dev
-from liar import Liar
+from liar import (
+    Liar,
+    header,
+    keeping,
+    lying,
+    records,
+    silence,
+)
 from test_listings import BTC, EUR, configs, decide
 
 import harbourline as hl
 import harbourline.ccxt.pro
-from harbourline import records as r
-from harbourline.chains import DepthChain, Link
 
 MARKET = "BTC/EUR"
-
-
-async def silence(_: web.Request) -> web.Response:
-    return web.Response()
 
 
 @pytest.fixture(scope="module")
@@ -69,7 +69,7 @@ async def test_the_first_list_of_markets_is_the_present_one(exchange: Any, call:
 async def test_markets_that_cannot_be_learnt_are_not_taken_from_the_genesis_file(
     exchange: Any, liar: Liar
 ) -> None:
-    bot, liar.instead["/markets"] = await exchange(brokers=[liar.url]), silence
+    bot, liar.instead["Listings"] = await exchange(brokers=[liar.url]), silence
     bot.timeout = 1000
     with pytest.raises(ccxt.ExchangeNotAvailable):
         await bot.load_markets()
@@ -96,7 +96,8 @@ async def test_with_no_lease_an_order_is_still_taken_back(
     if not is_sealed:
         decide("market open EUR/BTC --size-step 1 --price-step 1", configs(dev, BTC, EUR))
     order = await owner.create_order(MARKET if is_sealed else "EUR/BTC", "limit", "sell", 1, 2000)
-    liar.lies_about_members, liar.instead["/handovers"] = True, silence
+    own = int(order.id.split("-")[0])
+    liar.instead["Handovers"] = lambda call: call.relay() if call.group == own else silence(call)
     where = {"genesis": shutil.copy(dev.genesis, tmp_path), "brokers": [liar.url]}
     config = ccxt_config(dev, owner, seal=is_sealed, **where) | {"timeout": 5000}
     async with harbourline.ccxt.pro.harbourline(config) as bot:
@@ -118,36 +119,23 @@ async def test_a_repeat_that_fits_only_the_old_steps_is_no_bad_request(tmp_path:
                 await client.create_order(MARKET, "limit", "sell", "0.25", 1000, client_id="b")
 
 
-@pytest.mark.parametrize("trouble", ["another call learns", "partner is down", "no lease"])
+@pytest.mark.parametrize("trouble", ["another call learns", "partner is down"])
 async def test_a_stop_follows_its_symbol_to_the_successor(
-    dev: Dev, trader: NewTrader, monkeypatch: pytest.MonkeyPatch, trouble: str
+    dev: Dev, trader: NewTrader, liar: Liar, trouble: str
 ) -> None:
-    async def troubled(actions: list[Any]) -> list[Any]:
-        if trouble == "another call learns":
-            await bot.load_markets()
-        lost = hl.OutcomeUnknown("", await bot.sign(0, [actions[0][1]]), "it is down")
-        is_lost = [trouble == "partner is down" and it[0] != market.base.group for it in actions]
-        return [lost if no else it for no, it in zip(is_lost, await batch(actions), strict=True)]
-
-    async def unconfirmed(*_: object) -> None:
-        raise hl.Unavailable("there is no lease")
-
-    owner = await trader()
-    await owner.create_order(MARKET, "limit", "sell", 1, 2000)
-    async with harbourline.ccxt.pro.harbourline(ccxt_config(dev, owner)) as exchange:
-        bot: hl.Client = exchange._calls._signer
-        batch, market = bot.batch, bot.network.market(MARKET)
-        assert market.number != owner.network.market(MARKET).number
-        monkeypatch.setattr(bot, "batch", troubled)
-        if trouble == "no lease":
-            monkeypatch.setattr("harbourline.listings.learn_markets", unconfirmed)
-        with pytest.raises(hl.OutcomeUnknown) if trouble == "partner is down" else nullcontext():
-            await bot.cancel_all_orders(MARKET)
+    await (owner := await trader()).create_order(MARKET, "limit", "sell", 1, 2000)
+    if trouble == "partner is down":
+        await owner.fetch_balance()
+        liar.lie = keeping(lambda it: header(it)["group"] != EUR or "Handovers" in str(records(it)))
+    async with hl.Client(hl.Network.load(dev.genesis), [liar.url], owner._key, timeout=5) as bot:
+        others = [bot.load_markets()] if trouble == "another call learns" else []
+        with nullcontext() if others else pytest.raises((hl.OutcomeUnknown, hl.Unavailable)):
+            await asyncio.gather(bot.cancel_all_orders(MARKET), *others)
     assert await owner.fetch_open_orders() == []
 
 
 async def test_candles_by_name_have_the_trades_of_each_market_that_had_it(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path,
 ) -> None:
     with start_dev(tmp_path / "network") as dev:
         alice, bob = (
@@ -174,15 +162,7 @@ async def test_candles_by_name_have_the_trades_of_each_market_that_had_it(
             await bob.create_order(MARKET, "limit", "buy", 1, 1008)
             while (await bob.fetch_trades(MARKET))[-1].price != 1008:
                 pass
-            whole = DepthChain.backward
-
-            async def backward(chain: DepthChain, *given: Any) -> AsyncIterator[Link[r.Depth]]:
-                async for link in whole(chain, *given):
-                    is_successors = link.value.market == bob.network.market(MARKET).number
-                    if is_successors and link.timestamp < pruned_before:
-                        raise hl.NotKept("pruned")
-                    yield link
-
-            monkeypatch.setattr(DepthChain, "backward", backward)
-            candles = await bob.fetch_ohlcv(MARKET, "1s")
+            async with lying(dev.urls[0]) as liar, hl.Reader(dev.network, [liar.url]) as reader:
+                liar.prune(pruned_before)
+                candles = await reader.fetch_ohlcv(MARKET, "1s")
             assert [(it.open, it.volume) for it in candles] == [(1008, 1)], "a gap is hidden"

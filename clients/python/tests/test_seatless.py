@@ -7,7 +7,6 @@ from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import AsyncExitStack, ExitStack, aclosing
 from pathlib import Path
 from typing import Any
-from unittest.mock import patch
 
 import aiohttp
 import buyers
@@ -17,7 +16,6 @@ from test_founded import MARKET, SPEC, Founded
 from test_listings import add_tin, decide
 
 import harbourline as hl
-from harbourline import wire
 
 
 def for_tests(folder: Path, program: str | Path = BINARY) -> Founded:
@@ -120,46 +118,41 @@ async def test_an_asset_joins_under_load_and_each_client_trades_it_until_it_is_d
     await issuer.cancel_all_orders_after(3_600_000)
     orders = taker.watch_orders()
     founders = [it / "node.toml" for n, it in enumerate(dev.members) if n % 4]
-    with (
-        patch.object(issuer._sender, "batch", wraps=issuer._sender.batch) as sent,
-    ):
-        async with asyncio.timeout(300), AsyncExitStack() as running, asyncio.TaskGroup() as tasks:
-            buys = [await running.enter_async_context(client(dev)) for client in clients]
-            seen = tasks.create_task(first_in("TIN/EUR", orders))
-            tasks.create_task(load())
-            tin = await asyncio.to_thread(
-                add_tin, dev, tmp_path, issuer.account, stack, founders, "--public-accounts"
-            )
-            await operators("open TIN/EUR --size-step 1 --price-step 1", tin + eur)
-            await issuer.create_order("TIN/EUR", "limit", "sell", 10, 20)
-            arming, _ = sent.call_args.args[0]
-            assert isinstance(arming[1], wire.CancelAllAfter)
-            assert (await taker.create_order("TIN/EUR", "limit", "buy", 1, 20)).filled == 1
-            assert (await bot.create_order("TIN/EUR", "limit", "buy", 2, 20))["filled"] == 2
-            await seen
-            async with (
-                aiohttp.ClientSession() as http,
-                http.ws_connect(dev.urls[0] + "/v1/stream") as socket,
-            ):
-                wish = {"op": "subscribe", "id": "a", "channel": "trades", "market": "TIN/EUR"}
-                await socket.send_json(wish)
-                after = (await socket.receive_json())["sequence"]
-                for buy in buys:
-                    await buy("TIN/EUR")
-                    while (await socket.receive_json())["type"] != "update":
-                        pass
-                await operators("open TIN/EUR --size-step 1 --price-step 2", tin + eur)
-                for _ in "ended", "resumed":
-                    while "error" not in (message := await socket.receive_json()):
-                        pass
-                    assert message["error"]["code"] == "resume_too_old"
-                    await socket.send_json(wish | {"after": after})
-            await operators("halt TIN/EUR", eur)
-            with pytest.raises(hl.Refused, match="market_halted"):
-                await taker.create_order("TIN/EUR", "limit", "buy", 1, 20)
-            await operators("delist TIN/EUR", tin)
-            assert (await issuer.fetch_balance())["TIN"].free == 97 - len(buys)
-            is_over.set()
+    async with asyncio.timeout(300), AsyncExitStack() as running, asyncio.TaskGroup() as tasks:
+        buys = [await running.enter_async_context(client(dev)) for client in clients]
+        seen = tasks.create_task(first_in("TIN/EUR", orders))
+        tasks.create_task(load())
+        tin = await asyncio.to_thread(
+            add_tin, dev, tmp_path, issuer.account, stack, founders, "--public-accounts"
+        )
+        await operators("open TIN/EUR --size-step 1 --price-step 1", tin + eur)
+        await issuer.create_order("TIN/EUR", "limit", "sell", 10, 20)
+        assert (await taker.create_order("TIN/EUR", "limit", "buy", 1, 20)).filled == 1
+        assert (await bot.create_order("TIN/EUR", "limit", "buy", 2, 20))["filled"] == 2
+        await seen
+        async with (
+            aiohttp.ClientSession() as http,
+            http.ws_connect(dev.urls[0] + "/v1/stream") as socket,
+        ):
+            wish = {"op": "subscribe", "id": "a", "channel": "trades", "market": "TIN/EUR"}
+            await socket.send_json(wish)
+            after = (await socket.receive_json())["sequence"]
+            for buy in buys:
+                await buy("TIN/EUR")
+                while (await socket.receive_json())["type"] != "update":
+                    pass
+            await operators("open TIN/EUR --size-step 1 --price-step 2", tin + eur)
+            for _ in "ended", "resumed":
+                while "error" not in (message := await socket.receive_json()):
+                    pass
+                assert message["error"]["code"] == "resume_too_old"
+                await socket.send_json(wish | {"after": after})
+        await operators("halt TIN/EUR", eur)
+        with pytest.raises(hl.Refused, match="market_halted"):
+            await taker.create_order("TIN/EUR", "limit", "buy", 1, 20)
+        await operators("delist TIN/EUR", tin)
+        assert (await issuer.fetch_balance())["TIN"].free == 97 - len(buys)
+        is_over.set()
     audit = "audit", "--from", dev.urls[0], "--genesis", buyers.own_genesis(dev)
     assert f" {2 + len(buys)} fills, 0 open fills" in run(*audit, "--asset=TIN")
     if is_test_network:

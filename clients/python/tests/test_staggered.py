@@ -6,13 +6,14 @@ from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
+import aiohttp
 import pytest
 from conftest import BINARY, NewTrader, run
+from liar import lying
 from test_founded import MARKET, Founded
+from test_own_offers import key_file
 
 import harbourline as hl
-from harbourline import wire
-from harbourline.transport import BrokerError
 
 
 @pytest.fixture(scope="module")
@@ -41,7 +42,7 @@ async def test_old_brokers_still_serve_a_maker_that_quotes(dev: Founded, trader:
     maker = await trader(dev.urls[:4], quotes=True)
     await maker.cancel_all_orders_after(600_000)
     order = await maker.create_order(MARKET, "limit", "sell", 1, 900)
-    async with hl.Client(dev.network, dev.urls[8:], maker._sender._key, timeout=10) as reader:
+    async with hl.Client(dev.network, dev.urls[8:], maker._key, timeout=10) as reader:
         assert [it.id for it in await reader.fetch_orders(MARKET)] == [order.id]
         assert (await reader.prove("limit", order.id)).holds
 
@@ -56,7 +57,7 @@ async def inheriting_order(maker: hl.Client) -> hl.Order:
 
 async def test_what_old_brokers_cannot_read_is_not_denied(dev: Founded, trader: NewTrader) -> None:
     maker = await trader(dev.urls[:4])
-    key, new = maker._sender._key, await inheriting_order(maker)
+    key, new = maker._key, await inheriting_order(maker)
     async with hl.Client(dev.network, dev.urls[8:], key, timeout=10) as reader:
         for read in (partial(reader.prove, "limit"), reader.fetch_receipt):
             with pytest.raises(hl.Unavailable) as raised:
@@ -68,16 +69,18 @@ async def test_what_old_brokers_cannot_read_is_not_denied(dev: Founded, trader: 
         assert new.id in [it.id for it in await reader.fetch_orders(MARKET)]
 
 
-async def test_nor_is_it_denied_over_bare_http(dev: Founded, trader: NewTrader) -> None:
+async def test_nor_is_it_denied_over_bare_http(
+    dev: Founded, trader: NewTrader, tmp_path: Path
+) -> None:
     maker = await trader(dev.urls[:4])
     edit = await inheriting_order(maker)
-    ask = maker._place(hl.OrderRequest(MARKET, "sell", 1, 950))
-    _, beside_a_cancel = await maker.batch([(0, wire.CancelNamed(wire.NamedOrder("a"))), (0, ask)])
-    async with hl.Client(dev.network, dev.urls[8:], maker._sender._key) as reader:
-        for id in edit.id, beside_a_cancel.id:
-            with pytest.raises(BrokerError) as raised:
-                await reader._brokers.ask(f"{dev.urls[8]}/v1/actions/{id}/request", {}, group=0)
-            assert raised.value.code == "overloaded"
+    (gold,) = (it for it in json.loads(dev.genesis.read_text())["assets"] if it["symbol"] == "GOLD")
+    seat = [it["firm"] for it in gold["members"]].index(dev.members[8].name)
+    signer = "--genesis", dev.genesis, "--key", key_file(maker, tmp_path / "key")
+    shown = {"Authorization": "Harbourline " + run("pass", f"GOLD/{seat}", *signer).strip()}
+    url = f"{dev.urls[8]}/v1/actions/{edit.id}/request"
+    async with aiohttp.request("GET", url, headers=shown) as answer:
+        assert (await answer.json())["error"]["code"] == "overloaded"
 
 
 @pytest.mark.xfail(strict=True, raises=hl.Unavailable, reason="they cannot decode its request")
@@ -86,5 +89,15 @@ async def test_known_issue_old_brokers_serve_an_order_that_inherits(
 ) -> None:
     maker = await trader(dev.urls[:4])
     new = await inheriting_order(maker)
-    async with hl.Client(dev.network, dev.urls[8:], maker._sender._key, timeout=5) as reader:
+    async with hl.Client(dev.network, dev.urls[8:], maker._key, timeout=5) as reader:
         assert new.id in [it.id for it in await reader.fetch_orders(MARKET)]
+
+
+@pytest.mark.parametrize("assets", [None, ["BTC"]])
+async def test_an_arming_beside_format_6_says_whether_it_covers_an_asset_that_joins(
+    dev: Founded, trader: NewTrader, assets: list[str] | None
+) -> None:
+    async with lying(dev.urls[0]) as proxy:
+        await (await trader([proxy.url])).cancel_all_orders_after(600_000, assets)
+    armings = [it.body["request"] for it in proxy.calls("request")]
+    assert {[65535, 0] in it["seen"] for it in armings} == {assets is None}

@@ -8,15 +8,17 @@ from typing import Any
 
 import ccxt
 import pytest
-from aiohttp import web
 from conftest import Dev, NewTrader, ccxt_config
-from liar import Liar
-from test_refused_retry import deliver, give_up, hold_requests
+from liar import (
+    Call,
+    Liar,
+    denying,
+)
+from test_refused_retry import give_up
+from test_room import crowd
 
 import harbourline as hl
 import harbourline.ccxt.pro
-from harbourline import records, sending, wire
-from harbourline.answers import action_ids
 
 MARKET, NAMED = "BTC/EUR", {"clientOrderId": "ask"}
 
@@ -50,41 +52,52 @@ class Desk:
         real = getattr(owner, step)
         self.patch.setattr(owner, step, late)
 
-    async def swallow(self, request: web.Request) -> web.Response:
-        """Keeps the first request. No other broker is known, so no copy of it follows."""
-        self.liar.instead.clear()
-        self.copies.append(await request.json())
+    async def swallow(self, call: Call) -> None:
+        """Keeps the first request, and its copies."""
+        self.liar.heal()
+        self.liar.keep(call)
+        self.copies.append(call)
         await self.wait_here()
-        return web.json_response(None)
+
+    async def late(self, call: Call) -> None:
+        self.liar.heal()
+        await self.wait_here()
+        await call.relay()
 
     async def offer(self, state: str) -> None:
-        async def noting(*arguments: Any) -> wire.SignedRequest:
-            signed = await sign(*arguments)
-            self.id = self.id or str(action_ids(signed.request)[0])
-            return signed
-
-        sign = self.client._sender._sign
-        self.patch.setattr(self.client._sender, "_sign", noting)
         if state == "called":
-            self.hold_at(self.bot._calls, "_request")
+            self.hold_at(self.bot._calls, "_present_request")
         elif state == "unsigned":
-            self.hold_at(self.client._sender, "_sign")
+            self.liar.instead["Locks"] = self.late
         elif state == "waiting for room":
-            self.hold_at(sending, "wait_for_room")
+            await self.bot.fetch_balance()
+            await crowd(self.liar)
+            self.liar.instead["WantRoom"] = self.late
         elif state != "resting":
-            self.liar.instead["/requests"] = self.swallow
+            self.liar.instead["request"] = self.swallow
         offering = self.bot.create_order(MARKET, "limit", "sell", 0.1, 1000, NAMED)
         self.call = asyncio.ensure_future(offering)
         await (self.call if state == "resting" else self.reached.wait())
+        under_way = await self.client._reads.fetchTryUnderWay({"clientId": "ask"})
+        self.id = self.call.result()["id"] if state == "resting" else under_way or ""
         if state in ("given up", "of an earlier run"):
             self.call.cancel()
             await asyncio.wait([self.call])
         if state == "of an earlier run":
             self.bot, self.client = self.other, self.other._calls._client
 
+    async def retry(self) -> str:
+        """Gives the id of the first try."""
+        placing = self.client.start_order(
+            hl.OrderRequest(MARKET, "sell", "0.1", 1000, client_id="ask")
+        )
+        first, self.id = (await placing.answer()).id, str(placing.id)
+        assert first != self.id
+        return first
+
     async def release(self) -> None:
         for copy in self.copies:
-            await deliver(self.liar, copy)
+            await self.liar.deliver(copy)
         self.released.set()
         await asyncio.gather(self.call, return_exceptions=True)
 
@@ -133,7 +146,7 @@ WAYS: dict[str, Way] = BY_ID | {
     "cancels by name": lambda it: it.bot.cancel_orders_with_client_order_ids(["ask"], MARKET),
     "cancel all": lambda it: it.client.cancel_all_orders(),
     "ccxt cancel all": lambda it: it.bot.cancel_all_orders(MARKET),
-    "revocation": lambda it: it.owner.revoke_key(it.client._sender._key.public),
+    "revocation": lambda it: it.owner.revoke_key(it.client._key.public),
 }
 SHRINKS: dict[str, Way] = {
     "reduction": lambda it: it.client.reduce_order(it.id, MARKET, "0.01"),
@@ -172,23 +185,15 @@ async def test_what_was_taken_back_never_trades(
 async def test_a_change_that_overtakes_its_order_is_made_once_that_rests(
     desk: Desk, way: str
 ) -> None:
-    async def arrive(request: web.Request) -> web.Response:
-        await deliver(desk.liar, desk.copies[0])
-        return await desk.liar.relay(request)
-
     await desk.offer("given up")
-    desk.liar.instead[f"/actions/{desk.id}"] = arrive
-    change, desk.id = asyncio.ensure_future(SHRINKS[way](desk)), ""
-    if way == "reduction":
-        # It waits in the ledger, where an edit waits in the client.
-        while not desk.id or isinstance(await desk.owner.fetch_fate(desk.id), records.NotYet):  # noqa: ASYNC110
-            await asyncio.sleep(0.01)
-        await deliver(desk.liar, desk.copies[0])
+    change = asyncio.ensure_future(SHRINKS[way](desk))
+    await asyncio.sleep(0.3)
+    await desk.release()
     await change
     assert [float(it.amount) for it in await desk.owner.fetch_open_orders()] == [0.01]
 
 
-@pytest.mark.parametrize("state", [*UNSIGNED, "waiting for room", "given up", "of an earlier run"])
+@pytest.mark.parametrize("state", ["called", "waiting for room", "given up", "of an earlier run"])
 async def test_asking_for_an_order_never_places_it_and_not_found_is_final(
     desk: Desk, state: str
 ) -> None:
@@ -201,7 +206,10 @@ async def test_asking_for_an_order_never_places_it_and_not_found_is_final(
 
 async def test_asking_spares_an_order_that_this_program_is_still_sending(desk: Desk) -> None:
     await desk.offer("in flight")
-    assert (await desk.bot.fetch_order(None, MARKET, NAMED))["status"] == "open"
+    asking = asyncio.ensure_future(desk.bot.fetch_order(None, MARKET, NAMED))
+    await asyncio.sleep(0.3)
+    await desk.release()
+    assert (await asking)["status"] == "open"
 
 
 @pytest.mark.xfail(strict=True, raises=ccxt.OperationRejected, reason="asking bars every try")
@@ -225,12 +233,9 @@ async def test_a_name_that_was_cancelled_in_vain_serves_a_later_order(desk: Desk
 
 
 async def test_a_cancel_by_name_of_an_unanswered_order_needs_no_read(desk: Desk) -> None:
-    async def refuse(_: web.Request) -> web.Response:
-        return web.json_response({"error": {"code": "overloaded"}})
-
     await desk.offer("given up")
     await desk.release()
-    desk.liar.instead["/orders"] = refuse
+    desk.liar.instead["Orders"] = denying("overloaded")
     assert (await desk.bot.cancel_order(None, MARKET, NAMED))["status"] == "canceled"
 
 
@@ -249,9 +254,7 @@ async def test_a_closed_client_pays_nothing(trader: NewTrader, is_under_way: boo
 @pytest.mark.parametrize("way", ["cancel", "ccxt cancel", "reduction"])
 async def test_a_retrys_id_takes_back_the_first_try(desk: Desk, way: str) -> None:
     await desk.offer("resting")
-    first, desk.id = desk.id, ""
-    await desk.client.create_order(MARKET, "limit", "sell", "0.1", 1000, client_id="ask")
-    assert desk.id not in ("", first)
+    first = await desk.retry()
     await (WAYS | SHRINKS)[way](desk)
     left = [(it.id, float(it.amount)) for it in await desk.owner.fetch_open_orders()]
     assert left == ([(first, 0.01)] if way in SHRINKS else [])
@@ -262,9 +265,7 @@ async def test_another_program_takes_back_the_first_try_by_a_retrys_id(
     desk: Desk, is_reduced: bool
 ) -> None:
     await desk.offer("resting")
-    first, desk.id = desk.id, ""
-    await desk.client.create_order(MARKET, "limit", "sell", "0.1", 1000, client_id="ask")
-    assert desk.id not in ("", first)
+    first = await desk.retry()
     other = desk.owner
     done = (
         other.reduce_order(desk.id, MARKET, "0.01") if is_reduced else other.cancel_order(desk.id)
@@ -295,14 +296,14 @@ async def test_a_cancel_has_its_sizes_though_its_order_was_not_open_when_looked_
 async def test_a_renewal_that_a_broker_holds_back_puts_off_no_switch(
     trader: NewTrader, liar: Liar
 ) -> None:
-    client = await trader([liar.url], patience=30)
+    client = await trader([liar.url])
     await client.create_order(MARKET, "limit", "sell", 1, 1000)
     await client.cancel_all_orders_after(10_000, ["BTC"])
-    await give_up(client.cancel_all_orders_after(10_000, ["BTC"]), held := hold_requests(liar))
-    liar.instead.clear()
+    await give_up(client.cancel_all_orders_after(10_000, ["BTC"]), held := liar.hold_requests())
+    liar.heal()
     died = (await client.fetch_balance(["BTC"]))["BTC"].timestamp
     await asyncio.sleep(7)
-    await deliver(liar, held[0])
+    await liar.deliver(held[0])
     while (balance := (await client.fetch_balance(["BTC"]))["BTC"]).used:
         assert balance.timestamp < died + 16_000, "the switch counts from the late renewal"
         await asyncio.sleep(0.2)

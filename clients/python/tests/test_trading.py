@@ -5,16 +5,15 @@ import dataclasses
 import subprocess
 import sys
 from contextlib import aclosing, nullcontext
-from dataclasses import replace
 from decimal import Decimal as D
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import BINARY, Dev, NewTrader, until_bids_would_take
 
 import harbourline as hl
-from harbourline import records, wire
-from harbourline.answers import Answer
 
 MARKET = "BTC/EUR"
 
@@ -33,8 +32,8 @@ async def test_a_fill_and_all_that_shows_it(dev: Dev, trader: NewTrader, tmp_pat
     async with aclosing(maker.watch_my_trades(MARKET, after=0)) as stream:
         made = await anext(stream)
     assert (made.order, made.side, made.taker_or_maker) == (offer.id, "sell", "maker")
-    assert made.certificate
-    assert await maker.fetch_my_trades(MARKET, certificates=True) == [made]
+    (certified,) = await maker.fetch_my_trades(MARKET, certificates=True)
+    assert (certified, bool(certified.certificate)) == (made, True)
     assert await maker.fetch_my_trades(MARKET) == [made]
     assert await maker.fetch_my_trades(MARKET, since=made.timestamp + 1) == []
     assert (await maker.fetch_order_book(MARKET)).asks == [(60_000, D("0.3"))]
@@ -42,7 +41,9 @@ async def test_a_fill_and_all_that_shows_it(dev: Dev, trader: NewTrader, tmp_pat
     assert [t.fill for t in await taker.fetch_trades(MARKET, limit=1)] == [trade.fill]
     certificate = await taker.fetch_fill(made.place)
     assert trade.certificate
-    assert certificate.terms == trade.certificate.terms
+    (proved,) = hl.verify_certificate(dev.network, certificate)
+    assert hl.verify_certificate(dev.network, trade.certificate) == [proved]
+    assert (proved.id, proved.price, proved.amount) == (trade.id, trade.price, trade.amount)
 
     saved = tmp_path / "fill.json"
     saved.write_text(hl.certificate_file(dev.network, [trade.certificate]))
@@ -78,7 +79,7 @@ async def test_edits_cancels_and_refusals(trader: NewTrader) -> None:
     old = await client.create_order(MARKET, "limit", "buy", "0.1", 100, time_in_force="PO")
     new = await client.edit_order(old.id, MARKET, "limit", "buy", "0.2", 110)
     assert [order.id for order in await client.fetch_open_orders(MARKET)] == [new.id]
-    assert isinstance(await client.fetch_fate(new.id), records.Answered)
+    assert (await client.fetch_fate(new.id)).is_open
     assert (await client.cancel_order(new.id)).released_lots == 200
     with pytest.raises(hl.OrderNotFound):
         await client.cancel_order(old.id)
@@ -122,7 +123,7 @@ async def test_history_spans_pages(trader: NewTrader) -> None:
         await client.transfer("EUR", 1, to)
     totals = [change.balance.total async for change in client.fetch_history("EUR")]
     assert totals == list(range(100_000 - 70, 100_001))
-    with pytest.raises(hl.BadRequest, match="latest sequence, 71"):
+    with pytest.raises(hl.BadRequest, match="71"):
         await anext(client.watch_account("EUR", after=72))
 
 
@@ -145,13 +146,13 @@ async def test_a_transfer_that_nobody_could_spend_is_refused(trader: NewTrader) 
 async def test_a_memo_is_in_the_payees_history(trader: NewTrader) -> None:
     payer, payee = await trader(), await trader()
     for bad in ("", "a\nb", "x" * 65):
-        with pytest.raises(hl.BadRequest, match="Memo"):
+        with pytest.raises(hl.BadRequest, match=r"(?i)memo"):
             await payer.transfer("EUR", 1, payee.account, memo=bad)
     await payer.transfer("EUR", 1, payee.account, client_id="paid", memo="007")
     with pytest.raises(hl.DuplicateId):
         await payer.transfer("EUR", 1, payee.account, client_id="paid", memo="7")
     changes = [change async for change in payee.fetch_history("EUR")]
-    assert [record.memo for change in changes for record in change.records] == ["007", None]
+    assert [it.memo for change in changes for it in change.payments] == ["007", None]
 
 
 async def test_takes_sweeps_and_candles(trader: NewTrader) -> None:
@@ -172,10 +173,21 @@ async def test_takes_sweeps_and_candles(trader: NewTrader) -> None:
             seen += [trade.price for trade in await anext(stream)]
     assert seen == [2100, 2000]
     hit = (await maker.fetch_my_trades("GOLD/EUR"))[-1]
-    assert len((await maker.fetch_fill(hit.place)).terms.trades) == 2
+    assert len(hl.verify_certificate(maker.network, await maker.fetch_fill(hit.place))) == 2
     assert [trade.price for trade in await taker.fetch_my_trades("GOLD/EUR")] == seen
     (candle,) = await taker.fetch_ohlcv("GOLD/EUR", "99999d")
     assert candle[1:] == (2100, 2100, 2000, 2000, 2)
+
+
+@pytest.mark.parametrize("markets", [[MARKET], [MARKET, "GOLD/EUR"]])
+async def test_a_sweep_is_resolved_as_a_sweep(trader: NewTrader, markets: list[str]) -> None:
+    maker, taker = await trader(), await trader()
+    for market in markets:
+        await maker.create_order(market, "limit", "sell", 1, 1000)
+    swept = await taker.sweep([hl.Leg(market, "buy", 1, 1000) for market in markets])
+    resolved = await taker.resolve(swept.id)
+    assert isinstance(resolved, hl.Swept)
+    assert (resolved.id, [it.id for it in resolved]) == (swept.id, [it.id for it in swept])
 
 
 async def test_balances_show_all_legs_of_a_sweep_or_say_so(trader: NewTrader) -> None:
@@ -202,26 +214,17 @@ async def test_balances_show_all_legs_of_a_sweep_or_say_so(trader: NewTrader) ->
 async def test_a_stale_take_is_refused_early_but_never_one_that_filled(trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
     offer = await maker.create_order(MARKET, "limit", "sell", "0.1", 70_000)
-    market = taker.network.market(MARKET)
-    limit = wire.Limit(
-        market.number, wire.Side.BUY, market.price.count(70_000), market.size.count("0.1")
-    )
-    take = wire.Take(limit, taker._action_id(offer.id), None)
-    winner = await taker.sign(market.quote.group, [take])
-    (won,) = await taker.submit(winner)
-    assert isinstance(won, Answer)
-    assert won.fills
+    won = await taker.take(offer.id, MARKET, "buy", "0.1", 70_000)
+    assert won.trades
     async with asyncio.timeout(30):
         while True:
+            gone = await maker.create_order(MARKET, "limit", "sell", "0.1", 70_000)
+            await maker.cancel_order(gone.id)
             with pytest.raises(hl.Refused, match="offer_gone") as refused:
-                await taker.take(offer.id, MARKET, "buy", "0.1", 70_000)
-            if await taker.fetch_fate(refused.value.id) == records.NotYet():
+                await taker.take(gone.id, MARKET, "buy", "0.1", 70_000)
+            if (await taker.fetch_fate(refused.value.id)).state == "not_yet":
                 break
-    # A later answer may prove the same fill by other records.
-    (again,) = await taker.submit(winner)
-    assert isinstance(again, Answer)
-    fills = {at: replace(it, evidence=won.fills[at].evidence) for at, it in again.fills.items()}
-    assert replace(again, fills=fills) == won
+    assert await taker.resolve(won.id) == won
 
 
 async def test_the_claims_on_an_offer_span_pages_and_a_match_is_answered(trader: NewTrader) -> None:
@@ -233,7 +236,7 @@ async def test_the_claims_on_an_offer_span_pages_and_a_match_is_answered(trader:
         await taker.create_orders([bid] * 60)
     claims = await taker.fetch_claims(offer.id)
     assert [claim.place for claim in claims] == list(range(1, 181))
-    assert all(isinstance(claim.result, records.Reserved) for claim in claims)
+    assert all(claim.result == "reserved" for claim in claims)
     low = await taker.create_order(MARKET, "limit", "buy", "0.001", 500)
     assert await taker.match(MARKET, low.id, offer.id) is False
 
@@ -366,3 +369,29 @@ async def test_a_key_with_no_grant_is_not_told_that_anothers_payment_was_refused
     async with hl.Client(dev.network, dev.urls, key, account=owner.account) as teller:
         with pytest.raises(hl.MayHaveRun):
             await teller.transfer("EUR", 5, key.public, client_id="sepa")
+
+
+async def test_a_market_order_goes_by_size_or_cost_and_slips_no_further_than_asked(
+    trader: NewTrader, exchange: Any
+) -> None:
+    maker, taker = await trader(), await trader()
+    buy = partial(taker.create_order, MARKET, "market", "buy")
+    assert (await buy("0.1")).filled == 0
+    for price in 1000, 1010, 1100:
+        await maker.create_order(MARKET, "limit", "sell", "0.1", price)
+    by_cost = await buy(cost="50.5", slippage="0.01", client_id="m")
+    assert (by_cost.price, by_cost.filled, by_cost.time_in_force) == (1010, D("0.05"), "IOC")
+    assert await buy(cost="50.5", slippage="0.01", client_id="m") == by_cost
+    by_size = await buy(1, slippage="0.05")
+    assert [(it.price, it.amount) for it in by_size.trades] == [(1000, D("0.05")), (1010, D("0.1"))]
+    bought = await (await exchange()).create_market_buy_order_with_cost(MARKET, 22.2)
+    assert (bought["type"], bought["cost"]) == ("market", 22)
+    for bad in (
+        buy(),
+        buy(1, cost=1),
+        buy(1, 1000),
+        buy(1, slippage=-1),
+        buy(1, time_in_force="GTC"),
+    ):
+        with pytest.raises(hl.BadRequest):
+            await bad

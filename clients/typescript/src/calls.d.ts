@@ -41,6 +41,8 @@ export interface Calls {
   withdraw(params: Withdrawal): Promise<Transferred>;
   /** Waits for the outcome of an order or transfer that was signed earlier. It never sends it again. */
   resolve(params: ById): Promise<Answer>;
+  /** For a host that holds a call back: fixes its place among this client's stops now. */
+  takeTurn(params: Turn): Promise<number>;
   /** Lets another key act for this account. */
   grantKey(params: NewGrant): Promise<InEach>;
   /** Lets another key only read this account. */
@@ -59,14 +61,20 @@ export interface Calls {
   fetchHealth(params?: InAssets): Promise<Array<Health>>;
   fetchOrderBook(params: BookQuery): Promise<OrderBook>;
   fetchBestPrice(params: BestQuery): Promise<string | null>;
-  fetchTicker(params: InMarket): Promise<Ticker>;
+  fetchTicker(params: TickerQuery): Promise<Ticker>;
   fetchOhlcv(params: CandleQuery): Promise<Candles>;
   fetchTrades(params: TapeQuery): Promise<Tape>;
-  fetchLastTrade(params: InMarket): Promise<PublicTrade | null>;
-  /** An order, open or ended. It takes longer the more the account has done since. */
-  fetchOrder(params: ById): Promise<Order>;
-  /** The last order with this client id, open or ended. */
+  fetchLastTrade(params: InMarket): Promise<LastTrade>;
+  /** An order, open or ended. It takes longer the more the account has done since. It waits for one that may yet be placed, so `not_found` is final. A retry's id gives its first try's order. */
+  fetchOrder(params: OfOrder): Promise<Order>;
+  /** The order with this client id, if it is open or ended in the last day. After `not_found`, no order that is on its way under that id can run. */
   fetchOrderByClientId(params: ByClientId): Promise<Order>;
+  /** The id of the action that holds a client id, in the asset that this side gives. */
+  fetchHolder(params: HolderQuery): Promise<string | null>;
+  /** An action that this client has signed under a client id, and that has no outcome yet. */
+  fetchTryUnderWay(params: OfClientId): Promise<string | null>;
+  /** The order that this one was signed to replace. */
+  fetchReplaced(params: ById): Promise<string | null>;
   fetchOrders(params: OrderQuery): Promise<Orders>;
   /** The open order to which this key has given a client id. */
   fetchOpenOrder(params: ByClientId): Promise<Order | null>;
@@ -90,10 +98,12 @@ export interface Calls {
   prove(params: ProofQuery): Promise<Proof>;
   /** The answer to an order or transfer with its signed request, as a file that anyone can check. */
   certificateFile(params: ById): Promise<string>;
+  /** One file with the fills of several certificates. It asks nobody. */
+  joinCertificates(params: FileTexts): Promise<string>;
   /** Checks a file against the genesis file and the handovers that are known. It asks nobody. */
   verifyCertificate(params: FileText): Promise<Proved>;
   /** The same, and asks the present members whether its signers spoke for their groups. */
-  confirmCertificate(params: FileText): Promise<Proved>;
+  confirmCertificate(params: FileText): Promise<Confirmed>;
 }
 
 export interface Streams {
@@ -101,15 +111,15 @@ export interface Streams {
   startOrder(params: NewOrder): Stream<Progress>;
   /** The book after each change. A slow reader gets the latest. */
   watchOrderBook(params: BookQuery): Stream<OrderBook>;
-  /** Each of a market's trades once, in the order of settling. */
+  /** Each of a market's trades once, in the order of settling, and then its successors'. */
   watchTrades(params: TapeWatch): Stream<PublicTrade>;
   /** Each change to the account in one asset, once and in order. */
   watchAccount(params: AccountWatch): Stream<Change>;
   /** The balance now, and after each change. */
   watchBalance(params: InAsset): Stream<Balance>;
-  watchMyTrades(params: TradeWatch): Stream<StreamedTrade>;
+  watchMyTrades(params: TradeWatch): Stream<Trade>;
   /** Each order whenever it changes. */
-  watchOrders(params?: OrderWatch): Stream<Order>;
+  watchOrders(params?: OrderWatch): Stream<WatchedOrder>;
 }
 
 export type AccountWatch = { asset: string,
@@ -124,9 +134,9 @@ export type Acknowledged = {
  */
 closed: number,
 /**
- * Orders that still traded, in fills that were under way at a cancel-all.
+ * What still traded, in fills that were under way at a cancel-all.
  */
-finished: Array<string>,
+finished: Array<Finished>,
 /**
  * A repeat under a client id has the first try's.
  */
@@ -146,7 +156,11 @@ certificate: string, };
 
 export type Answer = { "kind": "placed" } & Placed | { "kind": "takenBack" } & TakenBack | { "kind": "transferred" } & Transferred | { "kind": "acknowledged" } & Acknowledged;
 
-export type Asset = { symbol: string, decimals: number,
+export type Asset = { symbol: string,
+/**
+ * The number of its group, with which its actions' ids start.
+ */
+group: number, decimals: number,
 /**
  * The issuer's account, from which deposits come and to which withdrawals go.
  */
@@ -166,7 +180,7 @@ escrowed: string, total: string,
 /**
  * The number of the account's last change in this asset.
  */
-sequence: number, };
+sequence: number, time: number, };
 
 export type Balances = {
 /**
@@ -186,6 +200,19 @@ inDoubt: Array<string>,
  */
 leftOut: Array<string>, };
 
+/**
+ * An order that is older than kept history, and that ended as the watch began. Nothing has its terms.
+ */
+export type BareOrder = { id: string,
+/**
+ * It is known from a trade.
+ */
+market: string | null, status: Status,
+/**
+ * It is known from a cancel.
+ */
+filledLots: number | null, changedAt: number, };
+
 export type Batch = { actions: Array<Step>, };
 
 export type BestQuery = { market: string,
@@ -200,7 +227,11 @@ export type BookQuery = { market: string,
  */
 limit?: number, };
 
-export type ByClientId = { clientId: string, market: string, };
+export type ByClientId = { clientId: string,
+/**
+ * By default, any.
+ */
+market?: string, };
 
 export type ById = { id: string, };
 
@@ -214,7 +245,7 @@ volume: string, cost: string, trades: number, };
 
 export type CandleQuery = { market: string,
 /**
- * Whole minutes, such as `1m`, `15m`, `4h` or `1d`; by default `1m`.
+ * Such as `30s`, `15m`, `4h`, `1d` or `1w`; by default `1m`. Whole minutes are far quicker.
  */
 timeframe?: string,
 /**
@@ -222,15 +253,22 @@ timeframe?: string,
  */
 since?: number, before?: number, limit?: number, };
 
+/**
+ * They span all the markets that have had the name.
+ */
 export type Candles = {
 /**
  * Oldest first. An interval with no trade has none.
  */
 candles: Array<Candle>,
 /**
- * The group keeps none that starts before this.
+ * Whether some of the history that was asked for is no longer kept.
  */
-keptFrom: number, };
+isPruned: boolean,
+/**
+ * The same, if a member that is away may keep it.
+ */
+isAway: boolean, inDoubt: Array<string>, };
 
 /**
  * What one commit did to an account.
@@ -251,18 +289,44 @@ orders: Array<string>, };
 
 export type Claim = {
 /**
- * From 1, in the order of arrival.
+ * From 1, in the order of arrival. A proof also has claims that another group served.
  */
-place: number, fill: string, time: number,
+place: number | null, fill: string, time: number,
 /**
- * `queued`, `reserved`, or why it was refused.
+ * `queued`, `reserved`, `elsewhere`, or why it was refused.
  */
 result: string, amount: string | null, };
 
 /**
- * `docs/trading.md` says after which of these it is safe to sign an action anew.
+ * `docs/retries.md` says after which of these it is safe to sign an action anew.
  */
 export type Code = "bad_request" | "not_sent" | "not_open" | "refused" | "never_ran" | "forgotten" | "client_id_used" | "unresolved" | "unreachable" | "in_doubt" | "retry_too_old" | "pruned" | "duplicate" | "conflict" | "private" | "unavailable" | "incompatible" | "not_kept" | "history_away" | "not_found" | "market_replaced" | "forged" | "cannot_tell" | "closed";
+
+export type Confirmed = {
+/**
+ * The file anew, with the present members' word for it.
+ */
+file: string, kind: FileKind, account: string | null,
+/**
+ * The action that a certificate answers, or the order that a proof is about.
+ */
+id: string | null,
+/**
+ * One word for what that action did.
+ */
+status: string | null,
+/**
+ * A certificate's.
+ */
+trades: Array<FillTrade>,
+/**
+ * False if it is a genuine proof that a group broke its promise.
+ */
+holds: boolean,
+/**
+ * Whether the present members were asked about its signers. If not, they may have been replaced.
+ */
+isConfirmed: boolean, };
 
 export type Cross = { market: string,
 /**
@@ -286,9 +350,17 @@ reason: string | null,
 /**
  * The group's signed refusal.
  */
-certificate: string | null, };
+certificate: string | null,
+/**
+ * For a stream of trades, the `after` from which another misses and repeats nothing.
+ */
+resume: string | null,
+/**
+ * After `duplicate`, how many lots the first try is known to have filled.
+ */
+filledLots: number | null, };
 
-export type Fate = { "fate": "notYet", admitBy: number, } | { "fate": "never" } | { "fate": "forgotten" } | { "fate": "pending", isInDoubt: boolean, } | { "fate": "answered", isOpen: boolean, answer: Answer | null, refusal: string | null, };
+export type Fate = { "fate": "notYet", admitBy: number, } | { "fate": "never" } | { "fate": "forgotten" } | { "fate": "pending", isInDoubt: boolean, } | { "fate": "answered", isOpen: boolean, filledLots: number, answer: Answer | null, refusal: string | null, };
 
 /**
  * A broker's fee, on top of what each trade costs.
@@ -306,6 +378,8 @@ export type FileText = {
  * An answer's `certificate`, or a file that any client has saved.
  */
 text: string, };
+
+export type FileTexts = { texts: Array<string>, };
 
 /**
  * A fill whose certificate has been verified.
@@ -329,6 +403,11 @@ side: Side, price: string, amount: string, cost: string,
  * The two accounts.
  */
 taker: string, maker: string, };
+
+/**
+ * What an order traded in one fill.
+ */
+export type Finished = { fill: string, order: string, lots: number, };
 
 export type Grant = { key: string, asset: string, trade: boolean, nameOffers: boolean, fee: Fee | null, withdraw: boolean, dailyLimit: string,
 /**
@@ -361,6 +440,12 @@ before?: number,
  * At most 64.
  */
 limit?: number, };
+
+export type HolderQuery = { clientId: string, market: string, side: Side,
+/**
+ * If there is none, bars every try that is on its way.
+ */
+bars?: boolean, };
 
 export type InAsset = { asset: string, };
 
@@ -396,6 +481,16 @@ text: string, };
 
 export type IntentKind = "order" | "transfer" | "cancel" | "setting";
 
+export type LastTrade = { trade: PublicTrade | null,
+/**
+ * With no trade, whether earlier history is no longer kept.
+ */
+isPruned: boolean,
+/**
+ * Undecided fills that may have come since.
+ */
+inDoubt: Array<string>, };
+
 export type Leg = { market: string, side: Side, amount: string, price: string,
 /**
  * If given, the leg fills from these alone.
@@ -408,7 +503,15 @@ export type Level = { price: string, amount: string,
  */
 total: string, };
 
-export type Market = { name: string, base: string, quote: string, amountStep: string, priceStep: string, state: "open" | "halted" | "unlisted" | "delisted", };
+export type Market = { name: string,
+/**
+ * Stands for its name, even once that has passed to a successor.
+ */
+key: string, base: string, quote: string, amountStep: string, priceStep: string, state: "open" | "halted" | "unlisted" | "delisted",
+/**
+ * When it came into that state, or 0 if it was founded so.
+ */
+since: number, };
 
 export type Member = { firm: string, key: string,
 /**
@@ -427,12 +530,16 @@ export type Network = { id: string, name: string, isTest: boolean,
  */
 account: string | null, assets: Array<Asset>, markets: Array<Market>,
 /**
+ * Those whose names have passed to others.
+ */
+pastMarkets: Array<Market>,
+/**
  * The brokers that answer.
  */
 brokers: Array<string>, };
 
 /**
- * It takes the place of the key's last grant. `docs/trading.md` says what a thief could do with each right.
+ * It takes the place of the key's last grant. `docs/keys.md` says what a thief could do with each right.
  */
 export type NewGrant = { key: string,
 /**
@@ -473,6 +580,10 @@ price?: string,
  */
 slippage?: number,
 /**
+ * The price that `slippage` counts from, in place of the best.
+ */
+near?: string,
+/**
  * By default `gtc`, or for a market order `ioc`.
  */
 timeInForce?: TimeInForce,
@@ -495,17 +606,41 @@ quote?: boolean,
 /**
  * Also hides your key from brokers.
  */
-seal?: boolean, };
+seal?: boolean,
+/**
+ * An order to cancel in the same step. Unlike `editOrder`, this keeps none of its terms.
+ */
+replaces?: string,
+/**
+ * With that, as in `editOrder`.
+ */
+fullSize?: boolean, inherits?: string,
+/**
+ * Has a market order that meets an empty book refused, which leaves its client id free.
+ */
+needsOffers?: boolean, };
 
 export type NewOrders = { orders: Array<NewOrder>, };
 
 export type Nothing = Record<symbol, never>;
+
+export type OfClientId = { clientId: string, };
 
 export type OfKey = { key: string,
 /**
  * By default, all.
  */
 assets?: Array<string>, };
+
+export type OfOrder = { id: string,
+/**
+ * Picks a sweep's leg. By default it is the first that the sweep's home paid for.
+ */
+market?: string,
+/**
+ * Gives an open order at once, and so without its trades.
+ */
+quick?: boolean, };
 
 export type OpenQuery = {
 /**
@@ -520,7 +655,15 @@ assets?: Array<string>, };
 /**
  * An order as it now stands. A sweep has one for each side of a market.
  */
-export type Order = { id: string, clientId: string | null, market: string, side: Side, status: Status, price: string,
+export type Order = { id: string, clientId: string | null, market: string,
+/**
+ * Names that market even once it has a successor.
+ */
+marketKey: string,
+/**
+ * For a sweep's leg, the markets of all its legs.
+ */
+sweep: Array<string>, side: Side, status: Status, price: string,
 /**
  * After an edit, this and `filled` include `counted`, which the earlier orders traded.
  */
@@ -532,17 +675,29 @@ remaining: string,
 /**
  * Of its own trades. These three are `null` if not all of those were read.
  */
-cost: string | null, average: number | null, fee: Money | null, timeInForce: TimeInForce | null, expiresAt: number | null, replaces: string | null,
+cost: string | null, average: number | null, fee: Money | null,
+/**
+ * Those that were read.
+ */
+trades: Array<Trade>, brokerFee: Fee | null, timeInForce: TimeInForce | null, expiresAt: number | null, replaces: string | null,
 /**
  * Why it ended short, such as `cancelled_first`, `replaced` or `expired`.
  */
-reason: string | null, placedAt: number, changedAt: number, };
+reason: string | null, placedAt: number, changedAt: number,
+/**
+ * Undecided fills that may have filled some of it.
+ */
+inDoubt: Array<string>, };
 
 export type OrderBook = { market: string,
 /**
  * Best first.
  */
 bids: Array<Level>, asks: Array<Level>,
+/**
+ * The number of the last change to each side, as text, since it may pass 2^53.
+ */
+bidsSequence: string, asksSequence: string, time: number,
 /**
  * False if it is crossed, but its halves may never have stood so together.
  */
@@ -555,23 +710,31 @@ inDoubt: Array<string>, };
 /**
  * The order goes to the back of its price, under a new id. What is not given stays.
  */
-export type OrderEdit = { id: string, price?: string,
+export type OrderEdit = { id: string,
+/**
+ * If these are given, the order must have them.
+ */
+market?: string, side?: Side, price?: string,
 /**
  * The total size, which counts what has filled.
  */
 amount?: string,
 /**
+ * Offers all of `amount`, whatever has filled.
+ */
+fullSize?: boolean, timeInForce?: TimeInForce, expiresAt?: number, withoutExpiry?: boolean, fee?: Fee, withoutFee?: boolean,
+/**
  * Makes the edit safe to repeat.
  */
-clientId?: string,
+clientId?: string, firstTried?: number,
 /**
- * The old order's client id, which then means the new one.
+ * The old order's client id, which then means the new one. In a group of format 6 it does not.
  */
 inherits?: string, quote?: boolean, };
 
 export type OrderQuery = { market: string,
 /**
- * The first that were placed from then on. With none, the last.
+ * The first that were placed from then on, to the end of the last one's millisecond. With none, the last.
  */
 since?: number, limit?: number,
 /**
@@ -581,7 +744,7 @@ ended?: boolean, };
 
 export type OrderWatch = {
 /**
- * By default, all.
+ * By default all, also in assets that join later.
  */
 market?: string, };
 
@@ -591,9 +754,17 @@ export type Orders = {
  */
 orders: Array<Order>,
 /**
- * Whether some of the history that was asked for is not served.
+ * Whether some of the history that was asked for is no longer kept. Open orders are listed anyway.
  */
 isPruned: boolean,
+/**
+ * The same, if a member that is away may keep it.
+ */
+isAway: boolean,
+/**
+ * Assets that have joined, in which this key has no grant.
+ */
+leftOut: Array<string>,
 /**
  * Undecided fills that may have filled some of them.
  */
@@ -616,12 +787,24 @@ memo?: string,
 /**
  * Makes the call safe to repeat, for good.
  */
-clientId?: string, };
+clientId?: string,
+/**
+ * When you first tried it.
+ */
+firstTried?: number, };
 
 /**
  * The answer to an order, a take or a sweep. The sizes of a sweep of several markets are `null`.
  */
-export type Placed = { status: Status, market: string | null, side: Side | null, price: string | null, amount: string | null, filled: string | null, resting: string | null,
+export type Placed = { status: Status, market: string | null,
+/**
+ * Names that market even once it has a successor.
+ */
+marketKey: string | null, side: Side | null, price: string | null, amount: string | null, timeInForce: TimeInForce | null, expiresAt: number | null, brokerFee: Fee | null,
+/**
+ * The time of its receipt, if that is at hand.
+ */
+placedAt: number | null, filled: string | null, resting: string | null,
 /**
  * What its trades came to in the quote asset, with no fee.
  */
@@ -629,7 +812,7 @@ cost: string | null, average: number | null, fee: Money | null, trades: Array<Tr
 /**
  * Whether there are too many trades to list here. `fetchOrderTrades` has them.
  */
-isPaged: boolean,
+isPaged: boolean, tradeCount: number,
 /**
  * Why size was released that might have traded, as a code and in words.
  */
@@ -638,6 +821,10 @@ reason: string | null, explanation: string | null,
  * After an edit, what the earlier orders had filled of `amount`.
  */
 counted: string | null,
+/**
+ * The order that it replaced, if that had traded.
+ */
+replaced: Replaced | null,
 /**
  * The account's own offers that it met, and so cancelled.
  */
@@ -715,7 +902,19 @@ mostAmount: string | null, };
 
 export type Progress = { "step": "sent", id: string, } | { "step": "saved", receipt: Receipt, } | { "step": "answered", order: Placed, };
 
-export type Proof = { file: string, kind: FileKind, account: string | null,
+export type Proof = {
+/**
+ * The order's trades. Whoever may not read its account gets `tape`, and no `account`.
+ */
+ownTrades: Array<Trade>, tape: Array<TapeTrade>, claims: Array<Claim>,
+/**
+ * The fills in which the claimant that was asked about asked for this offer.
+ */
+claimantsFills: Array<string>,
+/**
+ * If the order had not ended, the proof reaches only to this time, and leaves out these fills.
+ */
+openAt: number | null, inDoubt: Array<string>, file: string, kind: FileKind, account: string | null,
 /**
  * The action that a certificate answers, or the order that a proof is about.
  */
@@ -777,7 +976,7 @@ isConfirmed: boolean, };
 /**
  * A trade as anyone sees it.
  */
-export type PublicTrade = { id: string, market: string,
+export type PublicTrade = { id: string, fill: string, market: string,
 /**
  * The taker's.
  */
@@ -785,7 +984,15 @@ side: Side, price: string, amount: string, time: number,
 /**
  * Where its certificate is, for `fetchFill`.
  */
-place: string, cursor: string, };
+place: string,
+/**
+ * Trades that were published together share one. It is text, since it may pass 2^53.
+ */
+sequence: string,
+/**
+ * Whether it is the last with its `sequence`.
+ */
+endsSequence: boolean, cursor: string, };
 
 /**
  * An order's own group has escrowed its funds.
@@ -797,11 +1004,21 @@ export type Receipt = { id: string, escrow: Money, time: number, };
  */
 export type Reduction = { id: string,
 /**
+ * If it is given, the order must be in it, and need not be read.
+ */
+market?: string,
+/**
  * The new size, which includes what has filled.
  */
 amount: string, };
 
 export type ReductionByClientId = { clientId: string, market: string, amount: string, };
+
+export type Replaced = { id: string, filled: string,
+/**
+ * What fills under way held of it.
+ */
+inFlight: string, };
 
 export type Role = "taker" | "maker";
 
@@ -849,24 +1066,6 @@ export type Stop = {
  */
 market?: string, };
 
-export type StreamedTrade = { cursor: string,
-/**
- * The same for both parties and the public.
- */
-id: string, order: string, market: string, side: Side, role: Role, price: string, amount: string,
-/**
- * In the quote asset, with no fee.
- */
-cost: string,
-/**
- * On top of what was paid. `null` if the records at hand cannot show it.
- */
-fee: Money | null, time: number, counterparty: string,
-/**
- * Where its certificate is, for `fetchFill`.
- */
-place: string | null, };
-
 export type Sweep = { legs: Array<Leg>, clientId?: string, fee?: Fee, };
 
 export type Switch = {
@@ -894,6 +1093,10 @@ export type TakenBack = { order: string,
  */
 wasOpen: boolean, filled: string | null, released: string | null,
 /**
+ * The same in steps of its market's size, which needs no market.
+ */
+filledLots: number, releasedLots: number,
+/**
  * The order's new size, if it stays open.
  */
 amount: string | null,
@@ -920,7 +1123,7 @@ export type Tape = {
  */
 trades: Array<PublicTrade>,
 /**
- * For `watchTrades`, to go on from when the page was read.
+ * For `watchTrades`, to go on from when a page of the last trades was read.
  */
 cursor: string | null,
 /**
@@ -928,27 +1131,48 @@ cursor: string | null,
  */
 earlier: string | null,
 /**
- * Whether what came before is not served.
+ * A page by time has no trade from then on, since an earlier one may yet settle.
  */
-isPruned: boolean, inDoubt: Array<string>, };
+until: number | null,
+/**
+ * Whether some of the history that was asked for is no longer kept.
+ */
+isPruned: boolean,
+/**
+ * The same, if a member that is away may keep it.
+ */
+isAway: boolean, inDoubt: Array<string>, };
 
 export type TapeQuery = { market: string,
 /**
- * The first from then on, up to a time before which all have settled. With none, the last.
+ * The first from then on, by time and to the end of the last one's millisecond.
  */
 since?: number,
 /**
- * An earlier page's `earlier`.
+ * The first after a `cursor` or a `sequence`, in the order of settling.
  */
-before?: string, limit?: number, };
+after?: string,
+/**
+ * An earlier page's `earlier`. With none of these three, it gives the last.
+ */
+before?: string,
+/**
+ * Gives the last by their times, so that a page `since` the last of them skips none.
+ */
+byTime?: boolean, limit?: number, };
+
+/**
+ * A trade of an order whose account is private.
+ */
+export type TapeTrade = { fill: string, price: string, amount: string, };
 
 export type TapeWatch = { market: string,
 /**
- * A trade's or a page's `cursor`. With none, it starts now.
+ * A `cursor`, a `sequence` or an error's `resume`. With none, it starts now.
  */
 after?: string, };
 
-export type Ticker = { market: string, last: string | null, bid: string | null, ask: string | null,
+export type Ticker = { market: string, time: number, last: string | null, bid: string | null, ask: string | null,
 /**
  * The last 24 hours, if they had a trade.
  */
@@ -956,7 +1180,13 @@ day: Candle | null,
 /**
  * False if the group has kept candles for less than a day, so that `day` may lack trades.
  */
-isWhole: boolean, };
+isWhole: boolean, inDoubt: Array<string>, };
+
+export type TickerQuery = { market: string,
+/**
+ * Leaves out `bid` and `ask`, so that only the base's group is needed.
+ */
+withoutBook?: boolean, };
 
 export type TimeInForce = "gtc" | "ioc" | "fok" | "post_only";
 
@@ -967,7 +1197,7 @@ export type Trade = {
 /**
  * The same for both parties and the public.
  */
-id: string, order: string, market: string, side: Side, role: Role, price: string, amount: string,
+id: string, fill: string, order: string, market: string, side: Side, role: Role, price: string, amount: string,
 /**
  * In the quote asset, with no fee.
  */
@@ -979,7 +1209,11 @@ fee: Money | null, time: number, counterparty: string,
 /**
  * Where its certificate is, for `fetchFill`.
  */
-place: string | null, };
+place: string | null,
+/**
+ * In a page or a stream of trades, the `after` for the later ones.
+ */
+cursor: string | null, };
 
 export type TradeQuery = {
 /**
@@ -987,19 +1221,28 @@ export type TradeQuery = {
  */
 market?: string,
 /**
- * The first from then on. With neither this nor `after`, the last.
+ * The first from then on, to the end of the last one's millisecond. With neither this nor
+ * `after`, the last.
  */
 since?: number,
 /**
- * An earlier page's or trade's `cursor`.
+ * An earlier page's or trade's `cursor`, or the `sequence` of a balance in the market's base.
  */
-after?: string, limit?: number, };
+after?: string,
+/**
+ * Gives the last by their times, so that a page `since` the last of them skips none.
+ */
+byTime?: boolean, limit?: number, };
 
 export type TradeWatch = { market: string,
 /**
- * A page's or a trade's `cursor`. With none, it starts now.
+ * A page's or a trade's `cursor`, an error's `resume`, or the base's `sequence`. With none, it starts now.
  */
-after?: string, };
+after?: string,
+/**
+ * In place of that, starts with the trades from then on.
+ */
+since?: number, };
 
 export type Trades = {
 /**
@@ -1011,9 +1254,17 @@ trades: Array<Trade>,
  */
 cursor: string, hasMore: boolean,
 /**
- * Whether some of the history that was asked for is not served.
+ * A page by time has no trade from then on, since an earlier one may yet settle.
  */
-isPruned: boolean, inDoubt: Array<string>, };
+until: number | null,
+/**
+ * Whether some of the history that was asked for is no longer kept.
+ */
+isPruned: boolean,
+/**
+ * For the last trades, whether a member that is away may keep earlier ones.
+ */
+isAway: boolean, inDoubt: Array<string>, };
 
 export type Transfer = { id: string, from: string, to: string, amount: string, memo: string | null, };
 
@@ -1035,7 +1286,14 @@ isRepeat: boolean,
  */
 certificate: string, };
 
+export type Turn = { isStop: boolean, };
+
 export type Vitals = { height: number, time: number, restingOffers: number, openFills: number, inDoubt: Array<string>, members: Array<Member>, };
+
+/**
+ * Only a whole one has a `side`.
+ */
+export type WatchedOrder = Order | BareOrder;
 
 export type WhatIf = { order: NewOrder,
 /**

@@ -120,7 +120,9 @@ export class Connection {
 
   /** @type {(id: number, name: string, message: object) => Promise<Reply>} */
   #ask(id, name, message) {
-    if (this.#whyClosed) throw new HarbourlineError({ code: "closed", message: this.#whyClosed });
+    // A stream that is asked for its next item has begun, and so has its order.
+    const mightRun = "next" in message && !READS.test(name);
+    if (this.#whyClosed) throw new HarbourlineError({ code: "closed", message: this.#whyClosed, mightRun });
     try {
       this.#send(message);
     } catch (error) {

@@ -58,7 +58,7 @@ test("the types name exactly the calls that a client has, and those cover Python
   const table = readFileSync(join(source, "../../docs/python.md"), "utf8").split("| To | Call |")[1].split("\n\n")[0];
   const inPython = table.match(/(?<=`)[a-z_]+(?=`)/g).map((name) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase()));
   // `fetchNetwork` has the markets, and every trade comes with its time.
-  assert.deepEqual(inPython.filter((name) => !typed.includes(name)), ["markets", "fetchTradeTimes"]);
+  assert.deepEqual(inPython.filter((name) => !typed.includes(name)), ["markets"]);
 });
 
 test("a trade is verified, and shows alike in answers, reads, streams and files", async (context) => {
@@ -84,7 +84,7 @@ test("a trade is verified, and shows alike in answers, reads, streams and files"
   assert.deepEqual(pick(await taker.fetchOrder({ id: order.id }), "status", "timeInForce", "fee"), ["filled", "ioc", order.fee]);
   assert.equal((await maker.fetchOpenOrder({ market, clientId: "ask-1" })).id, offer.id);
   assert.deepEqual((await maker.fetchOpenOrdersById({ ids: [offer.id, order.id] })).map((it) => it?.filled), ["0.200", undefined]);
-  assert.deepEqual((await taker.fetchMyTrades()).trades, [trade]);
+  assert.deepEqual((await taker.fetchMyTrades()).trades.map((it) => ({ ...it, cursor: null })), [trade]);
   assert.deepEqual(await taker.fetchOrderTrades({ id: order.id }), [trade]);
   assert.deepEqual(pick(await taker.fetchFate({ id: order.id }), "fate", "isOpen"), ["answered", false]);
   assert.deepEqual((await taker.fetchReceipt({ id: order.id })).escrow, { asset: "EUR", amount: "12044.04" });
@@ -97,7 +97,7 @@ test("a trade is verified, and shows alike in answers, reads, streams and files"
   await until("the account's stream has the trade", async () => (await next(changes)).trades[0]?.id === trade.id);
   await until("the balance's stream has it", async () => (await next(balances)).free === "2.20000000");
   await until("the book's stream has it", async () => (await next(books)).asks[0]?.amount === "0.300");
-  assert.equal((await bank.fetchLastTrade({ market })).id, trade.id);
+  assert.equal((await bank.fetchLastTrade({ market })).trade.id, trade.id);
   await until("it is listed by time", async () => (await bank.fetchTrades({ market, since })).trades.map((it) => it.id).join() === trade.id);
   assert.deepEqual(pick(await bank.fetchTicker({ market }), "last", "ask", "bid"), ["60000", "60000", null]);
   assert.equal((await bank.fetchOhlcv({ market, timeframe: "1d" })).candles.at(-1).close, "60000");
@@ -139,7 +139,7 @@ test("orders are edited, reduced and cancelled, and history lists each as it end
   await taker.createOrder(buy("0.3", "60100", { timeInForce: "fok" })).catch(() => {});
   await taker.createOrder(buy("0.3", "60100", { timeInForce: "ioc" }));
   assert.deepEqual((await maker.fetchOrders({ market })).orders.map(shape), ["cancelled 0.500 0.100 0.000 post_only", "filled 0.300 0.300 0.000 post_only"]);
-  assert.deepEqual((await taker.fetchOrders({ market, since: 0 })).orders.map(shape), ["filled 0.100 0.100 0.000 ", "unfilled 0.300 0.000 0.000 fok", "cancelled 0.300 0.200 0.000 ioc"]);
+  assert.deepEqual((await taker.fetchOrders({ market, since: 0 })).orders.map(shape), ["filled 0.100 0.100 0.000 ioc", "unfilled 0.300 0.000 0.000 fok", "cancelled 0.300 0.200 0.000 ioc"]);
 
   const placed = await maker.createOrders({ orders: [buy("0.1", "100", { clientId: "b" }), buy("0.1", "110"), buy("0.1", "120"), buy("1000", "50000")] });
   assert.deepEqual(placed.map((it) => it.answer?.status ?? it.error.reason), ["resting", "resting", "resting", "insufficient_funds"]);
@@ -159,6 +159,23 @@ test("orders are edited, reduced and cancelled, and history lists each as it end
   await maker.createOrder(sell("0.1", "71000"));
   await maker.cancelAllOrdersAfter({ afterMs: 500 });
   await until("the switch fires", async () => (await maker.fetchOpenOrders()).orders.length === 0);
+});
+
+test("a started order ends with a later cancel-all, and may run though its client has closed", async (context) => {
+  const [maker] = await traders(context, 1);
+  const stopped = maker.startOrder(sell("0.1", "71000"));
+  await maker.cancelAllOrders();
+  try {
+    for await (const { step } of stopped) assert.ok(step);
+  } catch (error) {
+    assert.equal(error.reason, "stopped");
+  }
+  assert.deepEqual((await maker.fetchOpenOrders()).orders, []);
+
+  const steps = maker.startOrder(sell("0.1", "71000"));
+  assert.equal((await next(steps)).step, "sent");
+  maker.close();
+  await assert.rejects(steps.next(), { code: "closed", mightRun: true });
 });
 
 test("a market order keeps to its slippage and its cost, and its repeat trades nothing", async (context) => {

@@ -63,7 +63,8 @@ test("clients trade and verify through handovers, a successor, a new asset and p
   const { assets } = await seatless.fetchBalance();
   assert.deepEqual([assets.TIN.free, assets.BTC.free], ["1.50", "0.02100000"]);
   const [orders, trades] = [await late.fetchOrders({ market }), await late.fetchMyTrades({ market })];
-  assert.deepEqual([orders.isPruned, trades.isPruned, trades.trades.map((it) => it.price)], [true, true, ["60020"]]);
+  // Only EUR has pruned, so BTC's history still has every purchase.
+  assert.deepEqual([orders.isPruned, trades.isPruned, trades.trades.map((it) => it.price)], [true, false, ["60000", "60000", "60020"]]);
   assert.equal((await late.fetchOrder({ id: old.id })).status, "resting");
   await assert.rejects(late.fetchOrder({ id: first.id }), { code: "not_kept" });
   await assert.rejects(late.resolve({ id: first.id }), { code: "pruned", mightRun: true });

@@ -1,15 +1,19 @@
 //! An account's balances, changes and trades.
 
-use crate::context::{Context, parse, parse_some};
-use crate::failure::{Result, bad};
+use crate::base_start::{Backlog, backlog};
+use crate::context::{Context, Moment, parse_some};
+use crate::failure::{Failure, Result, bad};
 use crate::markets::page_size;
 use crate::shapes::{ById, InAssets, texts};
 use crate::table::Stream;
 use crate::units::Trade;
 use futures_util::{StreamExt, future::try_join_all, stream};
-use harbourline_client::{AccountCommit, Bookmark, Error, SettledTrade, Start};
-use harbourline_types::{Atoms, GroupId, Height, MarketId, Millis, Record};
+use harbourline_client::{
+    AccountCommit, Bookmark, Error, SettledTrade, Start, TradePage, Unserved,
+};
+use harbourline_types::{Atoms, GroupId, Height, Millis, Record};
 use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 given! {
@@ -34,17 +38,22 @@ given! {
     pub struct TradeQuery {
         /// By default, all.
         pub market: Option<String>,
-        /// The first from then on. With neither this nor `after`, the last.
+        /// The first from then on, to the end of the last one's millisecond. With neither this nor
+        /// `after`, the last.
         pub since: Option<Millis>,
-        /// An earlier page's or trade's `cursor`.
+        /// An earlier page's or trade's `cursor`, or the `sequence` of a balance in the market's base.
         pub after: Option<String>,
+        /// Gives the last by their times, so that a page `since` the last of them skips none.
+        pub by_time: Option<bool>,
         pub limit: Option<u32>,
     }
 
     pub struct TradeWatch {
         pub market: String,
-        /// A page's or a trade's `cursor`. With none, it starts now.
+        /// A page's or a trade's `cursor`, an error's `resume`, or the base's `sequence`. With none, it starts now.
         pub after: Option<String>,
+        /// In place of that, starts with the trades from then on.
+        pub since: Option<Millis>,
     }
 }
 
@@ -57,6 +66,7 @@ shown! {
         pub total: String,
         /// The number of the account's last change in this asset.
         pub sequence: u64,
+        pub time: Millis,
     }
 
     pub struct Balances {
@@ -105,19 +115,23 @@ shown! {
         /// Asks for every later trade once, at any time and through any broker.
         pub cursor: String,
         pub has_more: bool,
-        /// Whether some of the history that was asked for is not served.
+        /// A page by time has no trade from then on, since an earlier one may yet settle.
+        pub until: Option<Millis>,
+        /// Whether some of the history that was asked for is no longer kept.
         pub is_pruned: bool,
+        /// For the last trades, whether a member that is away may keep earlier ones.
+        pub is_away: bool,
         pub in_doubt: Vec<String>,
     }
 
-    pub struct StreamedTrade {
-        #[serde(flatten)]
-        pub trade: Trade,
-        pub cursor: String,
-    }
 }
 
-fn balance(cx: &Context, group: GroupId, [free, escrowed]: [Atoms; 2], sequence: u64) -> Balance {
+fn balance(
+    cx: &Context,
+    group: GroupId,
+    [free, escrowed]: [Atoms; 2],
+    (sequence, time): (u64, Millis),
+) -> Balance {
     let scale = cx.genesis[group].scale();
     let total = scale.format_wide(u128::from(free) + u128::from(escrowed));
     Balance {
@@ -126,6 +140,7 @@ fn balance(cx: &Context, group: GroupId, [free, escrowed]: [Atoms; 2], sequence:
         escrowed: scale.format(escrowed),
         total,
         sequence,
+        time,
     }
 }
 
@@ -141,7 +156,10 @@ pub async fn fetch_balance(cx: &Context, InAssets { assets }: InAssets) -> Resul
         std::collections::BTreeSet::from_iter(each.iter().flat_map(|it| it.1.in_doubt()));
     let shown = each.into_iter().map(|(group, read)| {
         let it = read.value;
-        (cx.symbol(group), balance(cx, group, [it.free, it.escrowed], it.sequence))
+        (
+            cx.symbol(group),
+            balance(cx, group, [it.free, it.escrowed], (it.sequence, read.proof.header().time)),
+        )
     });
     Ok(Balances {
         assets: shown.collect(),
@@ -172,7 +190,12 @@ fn change(cx: &Context, commit: &AccountCommit) -> Result<Change> {
         }
     }
     Ok(Change {
-        balance: balance(cx, header.group, [change.free, change.escrowed], change.sequence),
+        balance: balance(
+            cx,
+            header.group,
+            [change.free, change.escrowed],
+            (change.sequence, header.time),
+        ),
         time: header.time,
         trades: commit
             .settled_trades(&cx.genesis)
@@ -194,12 +217,28 @@ pub async fn fetch_history(cx: &Context, query: HistoryQuery) -> Result<History>
     Ok(History { changes, earlier: page.next, in_doubt: texts(page.in_doubt) })
 }
 
-pub async fn commits(
-    cx: &Context,
-    asset: GroupId,
-    after: Option<u64>,
-) -> Result<Stream<AccountCommit>> {
-    let watch = cx.client.watch_account(asset, cx.account()?, after).await?;
+/// The number of the account's last change before `began`.
+pub async fn sequence_at(cx: &Context, asset: GroupId, began: &Moment) -> Result<u64> {
+    let head = cx.client.balance(asset, cx.account()?).await?;
+    let (known, time) = began.in_group(asset, head.proof.header().time);
+    let (mut sequence, mut height) = (head.value.sequence, head.value.height);
+    while height > known {
+        let page = match cx.client.history(asset, cx.account()?, Some(height), 8).await {
+            Err(Error::Unserved(why)) if why.ends_history() => break,
+            page => page?,
+        };
+        for commit in page.commits {
+            if height <= known || commit.proven.header().time < time {
+                return Ok(sequence);
+            }
+            (sequence, height) = (commit.change.sequence.saturating_sub(1), commit.change.previous);
+        }
+    }
+    Ok(sequence)
+}
+
+pub async fn commits(cx: &Context, asset: GroupId, after: u64) -> Result<Stream<AccountCommit>> {
+    let watch = cx.client.watch_account(asset, cx.account()?, Some(after)).await?;
     Ok(stream::unfold(watch, |mut it| async { Some((it.next().await.map_err(Into::into), it)) })
         .boxed())
 }
@@ -208,70 +247,164 @@ pub async fn watch_account(
     cx: &Context,
     AccountWatch { asset, after }: AccountWatch,
 ) -> Result<Stream<Change>> {
-    let (commits, cx) =
-        (commits(cx, cx.client.find_asset(&asset).await?, after).await?, cx.clone());
+    let (began, asset) = (cx.moment().await?, cx.client.find_asset(&asset).await?);
+    let after = match after {
+        Some(after) => after,
+        None => sequence_at(cx, asset, &began).await?,
+    };
+    let (commits, cx) = (commits(cx, asset, after).await?, cx.clone());
     Ok(commits.map(move |commit| change(&cx, &commit?)).boxed())
 }
 
 pub async fn watch_balance(cx: &Context, InAsset { asset }: InAsset) -> Result<Stream<Balance>> {
     let group = cx.client.find_asset(&asset).await?;
-    let now = cx.client.balance(group, cx.account()?).await?.value;
-    let first = balance(cx, group, [now.free, now.escrowed], now.sequence);
-    let (commits, cx) = (commits(cx, group, Some(now.sequence)).await?, cx.clone());
+    let read = cx.client.balance(group, cx.account()?).await?;
+    let (now, time) = (read.value, read.proof.header().time);
+    let first = balance(cx, group, [now.free, now.escrowed], (now.sequence, time));
+    let (commits, cx) = (commits(cx, group, now.sequence).await?, cx.clone());
     let later = commits.map(move |commit| {
-        let it = commit?.change;
-        Ok(balance(&cx, group, [it.free, it.escrowed], it.sequence))
+        let AccountCommit { change: it, proven } = commit?;
+        Ok(balance(&cx, group, [it.free, it.escrowed], (it.sequence, proven.header().time)))
     });
     Ok(stream::iter([Ok(first)]).chain(later).boxed())
 }
 
-/// Trades in a market's predecessors count as its own.
-fn is_in(cx: &Context, market: MarketId, name: Option<&str>) -> bool {
-    name.is_none_or(|name| cx.genesis.market_name(market).as_deref() == Some(name))
+/// The number of a change in the base asset, or a trade's place in one, if `after` is that.
+fn in_base(after: &Option<String>) -> Option<crate::tape::Cursor> {
+    after.as_ref()?.parse().ok()
+}
+
+/// A page with at least `limit` of the trades that are `wanted`, if there are so many. Trades in the
+/// assets' other markets take up room too.
+async fn page_of(
+    cx: &Context,
+    (assets, start): (&[GroupId], Start),
+    limit: usize,
+    is_wanted: &(impl Fn(&SettledTrade) -> bool + Sync),
+) -> Result<TradePage> {
+    let (account, mut most) = (cx.account()?, limit.saturating_add(1));
+    loop {
+        let page = cx.client.trades(account, assets, start.clone(), most).await?;
+        let last = page.trades.iter().filter(|it| is_wanted(it)).nth(limit - 1);
+        let is_enough = last
+            .zip(page.trades.last())
+            .is_some_and(|(last, end)| !matches!(start, Start::Since(_)) || last.time < end.time);
+        if is_enough || page.trades.len() < most {
+            return Ok(page);
+        }
+        most = most.saturating_mul(4);
+    }
 }
 
 pub async fn fetch_my_trades(cx: &Context, query: TradeQuery) -> Result<Trades> {
-    let (account, limit) = (cx.account()?, page_size(query.limit)? as usize);
-    let mut start = match (query.since, parse_some(&query.after)?) {
+    let limit = page_size(query.limit)? as usize;
+    if let Some(after) = in_base(&query.after) {
+        let units =
+            cx.some_market(&query.market).await?.ok_or_else(|| bad("a sequence needs a market"))?;
+        let Backlog { mut trades, next, cut, .. } =
+            backlog(cx, &units, after).await?.with_fees()?;
+        trades.retain(|it| Some(it.time) >= query.since);
+        let has_more = trades.len() > limit;
+        trades.truncate(limit);
+        let cursor = trades.last().filter(|_| has_more).and_then(|it| it.cursor.clone());
+        let (is_pruned, is_away) =
+            (cut == Some(Unserved::NoSuchHistory), cut == Some(Unserved::Away));
+        let cursor = cursor.unwrap_or_else(|| next.to_string());
+        return Ok(Trades {
+            trades,
+            cursor,
+            has_more,
+            until: None,
+            is_pruned,
+            is_away,
+            in_doubt: Vec::new(),
+        });
+    }
+    let start = match (query.since, parse_some(&query.after)?) {
         (None, None) => Start::Latest,
         (Some(since), None) => Start::Since(since),
-        (None, Some(after)) => Start::After(after),
-        _ => return Err(bad("give since or after, not both")),
+        (_, Some(after)) => Start::After(after),
     };
-    let (assets, name) = match &query.market {
-        Some(name) => cx
-            .market(name, None)
-            .await
-            .map(|it| (vec![it.pair.base, it.pair.quote], Some(it.name.clone())))?,
+    let (assets, name) = match cx.some_market(&query.market).await? {
+        Some(it) => (vec![it.pair.base, it.pair.quote], Some(it.name.clone())),
         None => (readable(cx).await?, None),
     };
-    let (mut found, mut most, is_latest) = (Vec::new(), limit, matches!(start, Start::Latest));
-    // Trades in the assets' other markets take up a page too.
-    let page = loop {
-        let page = cx.client.trades(account, &assets, start.clone(), most).await?;
-        if is_latest {
-            found.clear();
+    let is_wanted = |it: &SettledTrade| {
+        Some(it.time) >= query.since
+            && name.as_ref().is_none_or(|name| cx.is_named(it.trade.id.market, name))
+    };
+    let (is_latest, mut is_by_time) =
+        (matches!(start, Start::Latest), matches!(start, Start::Since(_)));
+    let mut page = page_of(cx, (&assets, start), limit, &is_wanted).await?;
+    let (is_pruned, is_away) = (!page.pruned.is_empty(), !page.away.is_empty());
+    let is_cut = |asset| page.pruned.contains(asset) || page.away.contains(asset);
+    if let (Some(units), None) = (cx.some_market(&query.market).await?, &query.after)
+        && is_cut(&units.pair.quote)
+        && !is_cut(&units.pair.base)
+    {
+        return from_the_base(cx, &units, (query.since, limit), &page).await;
+    }
+    if let Some(first) = page.trades.iter().map(|it| it.time).min()
+        && is_latest
+        && query.by_time == Some(true)
+    {
+        match cx.client.trades(cx.account()?, &assets, Start::Since(first), usize::MAX).await {
+            Err(Error::Unserved(Unserved::Away)) => {}
+            by_time => (page, is_by_time) = (by_time?, true),
         }
-        found
-            .extend(page.trades.iter().filter(|it| is_in(cx, it.trade.id.market, name.as_deref())));
-        if found.len() >= limit || page.trades.len() < most {
-            break page;
-        } else if is_latest {
-            most *= 4;
-        } else {
-            (start, most) = (Start::After(page.next), limit - found.len());
-        }
+    }
+    // Each trade's cursor is the page's, less the trades after it.
+    let mut places = HashMap::<_, _>::from_iter(assets.iter().map(|it| (*it, page.next.get(*it))));
+    let mut found = Vec::new();
+    for it in page.trades.iter().rev() {
+        let mut mark = Bookmark::default();
+        mark.shown = if is_by_time { Some(it.rank()) } else { page.next.shown };
+        places.iter().for_each(|(asset, place)| mark.set(*asset, place.0, place.1));
+        found.extend(is_wanted(it).then_some((it, mark)));
+        let own = (it.sequence, it.position);
+        places.entry(it.at.group).and_modify(|place| *place = own.min(*place));
+    }
+    if is_latest {
+        found.truncate(limit);
+    }
+    found.reverse();
+    let (mut next, mut has_more) = (page.next.clone(), page.has_more);
+    if let Some(last) = found.get(limit - 1).map(|it| it.0.time).filter(|_| !is_latest) {
+        let kept = if is_by_time { found.partition_point(|it| it.0.time <= last) } else { limit };
+        (next, has_more) = (found[kept - 1].1.clone(), has_more || found.len() > kept);
+        found.truncate(kept);
+    }
+    let show = |(it, mark): (_, Bookmark)| {
+        Ok(Trade { cursor: Some(mark.to_string()), ..settled(cx, it)? })
     };
     Ok(Trades {
-        trades: found[found.len().saturating_sub(limit)..]
-            .iter()
-            .map(|it| settled(cx, it))
-            .collect::<Result<_>>()?,
-        cursor: page.next.to_string(),
-        has_more: page.has_more,
-        is_pruned: !page.pruned.is_empty() || !page.away.is_empty(),
-        in_doubt: texts(page.in_doubt),
+        trades: found.into_iter().map(show).collect::<Result<_>>()?,
+        cursor: next.to_string(),
+        has_more,
+        until: page.until,
+        is_pruned,
+        is_away,
+        in_doubt: texts(&page.in_doubt),
     })
+}
+
+/// In place of a `page` that lacks purchases, since the quote's history ends before the base's.
+async fn from_the_base(
+    cx: &Context,
+    units: &crate::units::Units,
+    (since, limit): (Option<Millis>, usize),
+    page: &TradePage,
+) -> Result<Trades> {
+    let start = "0".parse().map_err(|_| Error::Nonsense)?;
+    let Backlog { mut trades, next, lacks_fees, .. } = backlog(cx, units, start).await?;
+    trades.retain(|it| Some(it.time) >= since && page.until.is_none_or(|end| it.time < end));
+    trades.sort_by_key(|it| it.time);
+    if since.is_none() {
+        trades.drain(..trades.len().saturating_sub(limit));
+    }
+    let (cursor, in_doubt) = (next.to_string(), texts(&page.in_doubt));
+    let (until, is_away) = (page.until, lacks_fees);
+    Ok(Trades { trades, cursor, has_more: false, until, is_pruned: false, is_away, in_doubt })
 }
 
 /// Every asset, but for those that have joined and that this key may not read.
@@ -281,43 +414,64 @@ pub async fn readable(cx: &Context) -> Result<Vec<GroupId>> {
     Ok(cx.read_each(&None, read).await?.0.into_iter().map(|it| it.0).collect())
 }
 
-pub async fn watch_my_trades(
-    cx: &Context,
-    TradeWatch { market, after }: TradeWatch,
-) -> Result<Stream<StreamedTrade>> {
-    let (units, account) = (cx.market(&market, None).await?, cx.account()?);
-    let (assets, given) = ([units.pair.base, units.pair.quote], parse_some::<Bookmark>(&after)?);
-    let mut mark = given.clone().unwrap_or_default();
-    if given.is_none() {
-        for (asset, read) in cx.client.balances(&assets, account).await {
-            mark.set(asset, read?.value.sequence + 1, 0);
+pub async fn watch_my_trades(cx: &Context, watch: TradeWatch) -> Result<Stream<Trade>> {
+    let (began, units) = (cx.moment().await?, cx.market(&watch.market, None).await?);
+    let (assets, since) =
+        ([units.pair.base, units.pair.quote], watch.since.filter(|_| watch.after.is_none()));
+    let mut earlier = Vec::new();
+    let mut mark = match (&watch.after, since) {
+        (Some(_), _) if let Some(after) = in_base(&watch.after) => {
+            let Backlog { trades, next, cut, .. } =
+                backlog(cx, &units, after).await?.with_fees()?;
+            earlier = cut.map_or(Ok(trades), |why| Err(Error::from(why)))?;
+            next
         }
-    }
-    let each = assets.map(|asset| commits(cx, asset, Some(mark.get(asset).0.saturating_sub(1))));
-    let (commits, cx) = (stream::select_all(try_join_all(each).await?), cx.clone());
-    let trades = commits.flat_map(move |commit| {
-        let trades = match commit {
-            Ok(commit) => commit.settled_trades(&cx.genesis),
-            Err(failure) => return stream::iter(vec![Err(failure)]),
+        (Some(given), _) => crate::context::parse(given)?,
+        (None, Some(since)) => {
+            let page = cx.client.trades(cx.account()?, &assets, Start::Since(since), 0).await?;
+            page.pruned
+                .is_empty()
+                .then_some(page.next)
+                .ok_or(Error::from(Unserved::NoSuchHistory))?
+        }
+        (None, None) => {
+            let (mut mark, each) =
+                (Bookmark::default(), assets.map(|it| sequence_at(cx, it, &began)));
+            for (asset, sequence) in assets.into_iter().zip(try_join_all(each).await?) {
+                mark.set(asset, sequence + 1, 0);
+            }
+            mark
+        }
+    };
+    let each = assets.map(|asset| commits(cx, asset, mark.get(asset).0.saturating_sub(1)));
+    let each = try_join_all(each)
+        .await
+        .map_err(|it: Failure| if earlier.is_empty() { it.resumed_at(&mark) } else { it })?;
+    let cx = cx.clone();
+    let trades = stream::select_all(each).flat_map(move |commit| {
+        let commit = match commit {
+            Ok(commit) => commit,
+            Err(failure) => return stream::iter(vec![Err(failure.resumed_at(&mark))]),
         };
         let mut shown = Vec::new();
-        for it in trades {
+        for it in commit.settled_trades(&cx.genesis) {
             let is_new =
                 (it.sequence, it.position) >= mark.get(it.at.group) && Some(it.rank()) > mark.shown;
-            if is_new && is_in(&cx, it.trade.id.market, Some(&units.name)) {
+            if is_new && Some(it.time) >= since && cx.is_named(it.trade.id.market, &units.name) {
                 mark.set(it.at.group, it.sequence, it.position + 1);
                 shown.push(
-                    settled(&cx, &it)
-                        .map(|trade| StreamedTrade { trade, cursor: mark.to_string() }),
+                    settled(&cx, &it).map(|it| Trade { cursor: Some(mark.to_string()), ..it }),
                 );
             }
         }
+        mark.set(commit.proven.header().group, commit.change.sequence + 1, 0);
         stream::iter(shown)
     });
-    Ok(trades.boxed())
+    Ok(stream::iter(earlier).map(Ok).chain(trades).boxed())
 }
 
 pub async fn fetch_order_trades(cx: &Context, ById { id }: ById) -> Result<Vec<Trade>> {
-    let lives = crate::lives::find(cx, parse(&id)?).await?.ok_or(Error::NotOpen(parse(&id)?));
-    lives?.trades().map(|it| settled(cx, it)).collect()
+    let id = cx.id(&id).await?;
+    let life = crate::lives::find(cx, id).await?.ok_or(Error::NotOpen(id))?;
+    life.trades().map(|it| settled(cx, it)).collect()
 }

@@ -2,10 +2,11 @@
 
 use crate::context::{Context, Shared};
 use crate::failure::{Code, Failure, Result};
+use crate::placing::{Fee, TimeInForce};
 use crate::shapes::{Side, texts, word};
 use crate::units::{Money, Trade, value_of};
 use harbourline_client::{self as client, Effect, Error, OrderFacts, SavedCertificate, Signed};
-use harbourline_types::{Action, ActionId, Completed, Lots, Millis, Reason};
+use harbourline_types::{Action, ActionId, Completed, Fate, Lots, Millis, Reason, Record};
 
 words! {
     /// An order is `resting` while some of it is in the book, and `pending` while the book has yet to
@@ -47,9 +48,16 @@ shown! {
         pub answered: Answered,
         pub status: Status,
         pub market: Option<String>,
+        /// Names that market even once it has a successor.
+        pub market_key: Option<String>,
         pub side: Option<Side>,
         pub price: Option<String>,
         pub amount: Option<String>,
+        pub time_in_force: Option<TimeInForce>,
+        pub expires_at: Option<Millis>,
+        pub broker_fee: Option<Fee>,
+        /// The time of its receipt, if that is at hand.
+        pub placed_at: Option<Millis>,
         pub filled: Option<String>,
         pub resting: Option<String>,
         /// What its trades came to in the quote asset, with no fee.
@@ -59,15 +67,32 @@ shown! {
         pub trades: Vec<Trade>,
         /// Whether there are too many trades to list here. `fetchOrderTrades` has them.
         pub is_paged: bool,
+        pub trade_count: u64,
         /// Why size was released that might have traded, as a code and in words.
         pub reason: Option<String>,
         pub explanation: Option<String>,
         /// After an edit, what the earlier orders had filled of `amount`.
         pub counted: Option<String>,
+        /// The order that it replaced, if that had traded.
+        pub replaced: Option<Replaced>,
         /// The account's own offers that it met, and so cancelled.
         pub own_offers_cancelled: Vec<String>,
         /// Others that gave way, whose end is not yet known. Treat them as open.
         pub own_offers_ending: Vec<String>,
+    }
+
+    pub struct Replaced {
+        pub id: String,
+        pub filled: String,
+        /// What fills under way held of it.
+        pub in_flight: String,
+    }
+
+    /// What an order traded in one fill.
+    pub struct Finished {
+        pub fill: String,
+        pub order: String,
+        pub lots: u64,
     }
 
     /// The answer to a cancel or a reduction. Its sizes are `null` if the market could not be learnt.
@@ -79,6 +104,9 @@ shown! {
         pub was_open: bool,
         pub filled: Option<String>,
         pub released: Option<String>,
+        /// The same in steps of its market's size, which needs no market.
+        pub filled_lots: u64,
+        pub released_lots: u64,
         /// The order's new size, if it stays open.
         pub amount: Option<String>,
     }
@@ -95,8 +123,8 @@ shown! {
         pub answered: Answered,
         /// How many orders a cancel-all closed.
         pub closed: u32,
-        /// Orders that still traded, in fills that were under way at a cancel-all.
-        pub finished: Vec<String>,
+        /// What still traded, in fills that were under way at a cancel-all.
+        pub finished: Vec<Finished>,
     }
 
     #[serde(tag = "kind")]
@@ -140,6 +168,17 @@ impl Intent {
         let (id, account) = (signed.id.to_string(), signed.owner.checksummed());
         Intent { id, kind, account, client_id: signed.client_id.map(|it| it.to_string()), text }
     }
+}
+
+impl Status {
+    pub fn is_open(self) -> bool {
+        matches!(self, Status::Resting | Status::Pending)
+    }
+}
+
+/// An order that has inherited a client id is known by that.
+pub fn name_of(signed: &Signed) -> Option<String> {
+    signed.inherited.as_deref().or(signed.client_id.as_ref()).map(|it| it.to_string())
 }
 
 impl From<client::Status> for Status {
@@ -190,12 +229,17 @@ impl Context {
             id: answer.id.to_string(),
             asset: self.symbol(group),
             time: answer.time,
-            client_id: facts.signed.as_ref().and_then(|it| it.client_id).map(|it| it.to_string()),
+            client_id: facts.signed.as_ref().and_then(name_of),
             is_repeat: answer.is_repeat,
             certificate: SavedCertificate::of(&self.genesis, answer).to_json(),
         };
         Ok(match facts.effect {
-            Effect::Order(order) => Answer::Placed(self.placed(answered, answer, &order)?.into()),
+            Effect::Order(order) => {
+                let placed_at = self.placed_at(answer).await;
+                Answer::Placed(
+                    Placed { placed_at, ..self.placed(answered, answer, &order)? }.into(),
+                )
+            }
             Effect::Cancelled { order, filled, released } => {
                 self.taken_back(answered, order, [Some(filled), Some(released), None]).await
             }
@@ -208,7 +252,11 @@ impl Context {
                 Answer::Transferred(Transferred { answered, to, amount })
             }
             Effect::Acknowledged { closed } => {
-                let finished = texts(answer.record.finished().iter().map(|it| it.order));
+                let finished = Vec::from_iter(answer.record.finished().iter().map(|it| Finished {
+                    fill: it.fill.to_string(),
+                    order: it.order.to_string(),
+                    lots: it.lots,
+                }));
                 Answer::Acknowledged(Acknowledged { answered, closed, finished })
             }
             Effect::Refused(reason) => {
@@ -216,12 +264,34 @@ impl Context {
             }
             Effect::Duplicate { first, is_retry: true } => {
                 let message = format!("it has run as {first}, whose answer is no longer kept");
-                return Err(Code::Duplicate.because(message).about(first, true));
+                let filled_lots = match &answer.record {
+                    Record::Duplicate(it) => match it.fate {
+                        Fate::Answered { filled, .. } => Some(filled),
+                        _ => None,
+                    },
+                    _ => None,
+                };
+                return Err(Failure {
+                    filled_lots,
+                    ..Code::Duplicate.because(message).about(first, true)
+                });
             }
             Effect::Duplicate { first, .. } => {
                 return Err(Error::ClientIdUsed { first, answer: answer.clone().into() }.into());
             }
         })
+    }
+
+    async fn placed_at(&self, answer: &client::Answer) -> Option<Millis> {
+        let at = if let Record::Completed(it) = &answer.record { it.receipt } else { answer.at };
+        if at.height == answer.at.height {
+            return Some(answer.time);
+        } else if let Some(holder) = answer.evidence.holder(at) {
+            return Some(holder.header().time);
+        }
+        // The order has run, so no failure may take the place of its answer, or hold that up for long.
+        let read = self.manner.dates_orders.then(|| self.time_of(at, true))?;
+        client::rt::timeout(std::time::Duration::from_secs(3), read).await.ok()?.ok()
     }
 
     async fn taken_back(
@@ -232,12 +302,26 @@ impl Context {
     ) -> Answer {
         let (was_open, mut market) = (lots[0].is_some(), self.market_of(order));
         if was_open && market.is_none() {
-            market = self.client.market_of(order).await.ok().flatten();
+            let read = client::rt::timeout(
+                std::time::Duration::from_secs(1),
+                self.client.market_of(order),
+            );
+            market = read.await.ok().and_then(Result::ok).flatten();
         }
         let units = market.and_then(|it| self.units(it).ok());
         let [filled, released, amount] = lots.map(|it| Some(units.as_ref()?.size.format(it?)));
-        let order = order.to_string();
-        Answer::TakenBack(TakenBack { answered, order, was_open, filled, released, amount })
+        let (order, [filled_lots, released_lots, _]) =
+            (order.to_string(), lots.map(|it| it.unwrap_or(0)));
+        Answer::TakenBack(TakenBack {
+            answered,
+            order,
+            was_open,
+            filled,
+            released,
+            filled_lots,
+            released_lots,
+            amount,
+        })
     }
 
     fn placed(
@@ -251,6 +335,12 @@ impl Context {
         if let Some(units) = units.filter(|_| order.resting > 0) {
             self.note_order(answer.id, units.id);
         }
+        let action = facts.signed.as_ref().map(|it| &it.action);
+        if let Some(Action::Place(terms)) = action.filter(|_| order.resting > 0) {
+            self.note_terms(answer.id, terms, false);
+        }
+        let (time_in_force, expires_at, broker_fee) =
+            action.map(crate::placing::options_of).unwrap_or_default();
         if order.reason == Some(Reason::MarketDelisted) {
             self.doubt_markets();
         }
@@ -264,6 +354,11 @@ impl Context {
         let fee = fee.zip(units.zip(limit)).map(|(fee, (units, limit))| {
             self.money(answer.id.group, units.paid(limit.side).format(fee))
         });
+        // Its request may be pruned, but an order's own group is the one that it pays from.
+        let side = units.map(|it| match it.pair.base == answer.id.group {
+            true => harbourline_types::Side::Sell,
+            false => harbourline_types::Side::Buy,
+        });
         let trade = |trade: &client::OwnTrade| {
             let fill = answer.fills.iter().find(|it| it.terms.fill == trade.id.fill);
             self.trade(trade, answer.time, fill.map(|it| it.at))
@@ -272,7 +367,20 @@ impl Context {
             answered,
             status: order.status.into(),
             market: units.map(|it| it.name.clone()),
-            side: limit.map(|it| it.side.into()),
+            market_key: units.map(|it| it.key()),
+            time_in_force,
+            expires_at,
+            broker_fee,
+            placed_at: None,
+            trade_count: facts.totals.map_or(facts.trades.len() as u64, |it| it.trades),
+            replaced: facts.replaced.and_then(|it| {
+                Some(Replaced {
+                    id: it.order.to_string(),
+                    filled: size(it.filled)?,
+                    in_flight: size(it.reserved)?,
+                })
+            }),
+            side: limit.map(|it| it.side).or(side).map(Side::from),
             price: units.zip(limit).map(|(units, limit)| units.price.format(limit.price)),
             amount: limit.and_then(|it| size(it.lots)),
             filled: size(order.filled),

@@ -2,14 +2,24 @@
 
 use crate::failure::{Code, Failure, Result, bad};
 use crate::units::Units;
-use harbourline_client::{Book, Client, Error, PerGroup, SavedCertificate, Trader};
-use harbourline_types::{Account, ActionId, Genesis, GroupId, MarketId, MarketState, Reason, Side};
+use harbourline_client::{
+    Book, Client, Error, Options, PerGroup, Reply, SavedCertificate, Trader, rt,
+};
+use harbourline_types::{
+    Account, ActionId, ClientId, Fetch, Genesis, GroupId, Height, MarketId, MarketState, Millis,
+    Order, Reason, Select, Side,
+};
 use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use tokio::sync::watch;
+use std::time::Duration;
+use tokio::sync::{OnceCell, watch};
 
-/// Orders whose markets are remembered, so that a cancel's sizes need no read.
+/// Orders whose markets and terms are remembered, so that a cancel's sizes and an edit need no read.
 const ORDERS_KEPT: usize = 65_536;
+const TIMES_KEPT: usize = 256;
+
+type Times = BTreeMap<(Height, GroupId), Arc<OnceCell<Millis>>>;
 
 /// A book that a stream keeps current. It is `None` until the first snapshot.
 pub type LiveBook = watch::Receiver<Option<Result<Book>>>;
@@ -36,13 +46,20 @@ pub struct Shared {
     /// The markets that their groups have named in this session.
     confirmed: Mutex<Vec<MarketId>>,
     markets_of_orders: Mutex<BTreeMap<ActionId, MarketId>>,
+    /// Each with whether an edit has read its size, which a repeat of that edit must sign again.
+    terms: Mutex<BTreeMap<ActionId, (Order, bool)>>,
+    /// Of the commits that were last asked about, so that calls share a read.
+    times: Mutex<Times>,
+    /// Whether the assets or markets may have changed since the host was last told.
+    has_news: AtomicBool,
     pub books: Mutex<HashMap<MarketId, Weak<LiveBook>>>,
 }
 
 impl Shared {
     pub fn new(genesis: Arc<Genesis>) -> Shared {
-        let (units, confirmed, markets_of_orders, books) = Default::default();
-        Shared { genesis, units, confirmed, markets_of_orders, books }
+        let (units, confirmed, markets_of_orders, terms, times, has_news, books) =
+            Default::default();
+        Shared { genesis, units, confirmed, markets_of_orders, terms, times, has_news, books }
     }
 
     pub fn units(&self, market: MarketId) -> Result<Arc<Units>> {
@@ -51,6 +68,7 @@ impl Shared {
             return Ok(units.clone());
         }
         let units = Units::of(&self.genesis, market).ok_or(Error::AssetsUnknown)?;
+        self.note_news();
         Ok(known.entry(market).or_insert(units.into()).clone())
     }
 
@@ -66,8 +84,48 @@ impl Shared {
         lock(&self.markets_of_orders).get(&order).copied()
     }
 
+    pub fn note_terms(&self, id: ActionId, terms: &Order, has_size: bool) {
+        self.note_order(id, terms.limit.market);
+        let mut known = lock(&self.terms);
+        if has_size || !known.contains_key(&id) {
+            known.insert(id, (terms.clone(), has_size));
+        }
+        if known.len() > ORDERS_KEPT {
+            known.pop_first();
+        }
+    }
+
+    pub fn terms_of(&self, order: ActionId) -> Option<(Order, bool)> {
+        lock(&self.terms).get(&order).cloned()
+    }
+
+    pub fn note_news(&self) {
+        self.has_news.store(true, Relaxed);
+    }
+
+    pub fn take_news(&self) -> bool {
+        self.has_news.swap(false, Relaxed)
+    }
+
+    /// A market's predecessors have its name too.
+    pub fn is_named(&self, market: MarketId, name: &str) -> bool {
+        self.units(market).is_ok_and(|it| it.name == name)
+    }
+
+    /// The markets that are known to have had this name, oldest first, or the one with this id.
+    pub fn known_namesakes(&self, name: &str) -> Result<Vec<Arc<Units>>> {
+        let last = self.units(self.genesis.find_market(name)?.0)?;
+        let mut earlier = self.genesis.listings();
+        earlier.retain(|it| {
+            it.market != last.id && name != last.key() && self.is_named(it.market, &last.name)
+        });
+        earlier.sort_by_key(|it| it.since);
+        earlier.into_iter().map(|it| self.units(it.market)).chain([Ok(last)]).collect()
+    }
+
     /// Has the next order in each market look its name up again.
     pub fn doubt_markets(&self) {
+        self.note_news();
         lock(&self.confirmed).clear();
     }
 
@@ -84,6 +142,37 @@ pub struct Context {
     account: Option<Account>,
     /// The actions that have been signed for this call, each with whether its outcome is still open.
     signed: Arc<Mutex<Vec<(ActionId, bool)>>>,
+    /// Those that only asked something, or whose refusal the call has gone past.
+    asked: Arc<Mutex<Vec<ActionId>>>,
+    /// The client ids of its actions.
+    named: Arc<Mutex<Vec<ClientId>>>,
+    pub manner: Manner,
+}
+
+/// What a host may choose for any call.
+#[derive(Clone, Default)]
+pub struct Manner {
+    pub has_turn: bool,
+    pub dates_orders: bool,
+    /// How long before the call a stream is to begin.
+    pub ago: Duration,
+    /// What the client had seen by then.
+    pub heights: Vec<(GroupId, Height)>,
+}
+
+/// When a stream was asked for, and what the client had seen by then.
+pub struct Moment {
+    at: rt::Instant,
+    ago: Duration,
+    heights: Vec<(GroupId, Height)>,
+}
+
+impl Moment {
+    /// A later commit has a greater height than this, and at least this time. `now` was just read.
+    pub fn in_group(&self, group: GroupId, now: Millis) -> (Height, Millis) {
+        let height = self.heights.iter().find(|it| it.0 == group).map_or(0, |it| it.1);
+        (height, now.saturating_sub((self.at.elapsed() + self.ago).as_millis() as Millis))
+    }
 }
 
 impl std::ops::Deref for Context {
@@ -100,12 +189,92 @@ impl Context {
         shared: Arc<Shared>,
         trader: Option<Trader>,
         account: Option<Account>,
+        manner: Manner,
     ) -> Context {
         let signed = Arc::<Mutex<Vec<_>>>::default();
         let client = trader.as_ref().map_or(client.clone(), |it| client.reading_as(it));
         let noted = signed.clone();
         let client = client.with_observer(move |id| lock(&noted).push((id, false)));
-        Context { client, shared, trader, account, signed }
+        let (asked, named) = Default::default();
+        Context { client, shared, trader, account, signed, asked, named, manner }
+    }
+
+    /// For an order, whose place among stops is that of its call, whatever it then waits for (O8).
+    pub async fn in_turn(&self, client_id: &Option<String>) -> Result<Context> {
+        self.note_name(client_id)?;
+        if self.manner.has_turn {
+            return Ok(self.clone());
+        }
+        let client = self.client.at_turn(self.client.take_turn(false).await?);
+        let manner = Manner { has_turn: true, ..self.manner.clone() };
+        Ok(Context { client, manner, ..self.clone() })
+    }
+
+    pub fn note_name(&self, client_id: &Option<String>) -> Result<()> {
+        lock(&self.named).extend(parse_some::<ClientId>(client_id)?);
+        Ok(())
+    }
+
+    /// A client for actions that only ask, and so say nothing of what the call has done.
+    pub fn asking(&self) -> Client {
+        let asked = self.asked.clone();
+        self.client.with_observer(move |id| lock(&asked).push(id))
+    }
+
+    /// Says that all which has been signed so far is known not to have run.
+    pub fn is_settled(&self) {
+        lock(&self.asked).extend(lock(&self.signed).drain(..).map(|it| it.0));
+    }
+
+    pub async fn moment(&self) -> Result<Moment> {
+        let (at, Manner { ago, mut heights, .. }) = (rt::Instant::now(), self.manner.clone());
+        if ago.is_zero() && heights.is_empty() {
+            heights = self.client.heights().await?;
+        }
+        Ok(Moment { at, ago, heights })
+    }
+
+    /// The time of a record's commit. One that is not `own` may be private.
+    pub async fn time_of(
+        &self,
+        at: harbourline_types::RecordRef,
+        own: bool,
+    ) -> Result<Millis, Error> {
+        let (group, height) = (at.group, at.height);
+        let time = {
+            let mut times = lock(&self.times);
+            if times.len() > TIMES_KEPT {
+                times.clear();
+            }
+            times.entry((height, group)).or_default().clone()
+        };
+        let read = || async {
+            let select = match own {
+                true => Select::Records(vec![at.index]),
+                false => Select::Public { claims_on: None },
+            };
+            let fetch = Fetch { group, height, select };
+            match self
+                .client
+                .request(|core, now| core.fetch(now, fetch, Options::default()))
+                .await?
+            {
+                Reply::Records(proven) => Ok(proven.header().time),
+                _ => Err(Error::Nonsense),
+            }
+        };
+        time.get_or_try_init(read).await.copied()
+    }
+
+    /// An action's id, whose asset may have joined since this client last heard.
+    pub async fn id(&self, text: &str) -> Result<ActionId> {
+        let id: ActionId = parse(text)?;
+        if self.genesis.asset(id.group).is_none()
+            && !self.client.all_assets().await?.contains(&id.group)
+        {
+            return Err(bad(format!("{id} is not an id of this network")));
+        }
+        Ok(id)
     }
 
     pub fn trader(&self) -> Result<&Trader> {
@@ -122,11 +291,26 @@ impl Context {
     }
 
     pub fn settled(&self) -> Vec<String> {
-        lock(&self.signed).iter().filter(|it| !it.1).map(|it| it.0.to_string()).collect()
+        let (asked, signed) = (lock(&self.asked).clone(), lock(&self.signed));
+        crate::shapes::texts(signed.iter().filter(|it| !it.1).map(|it| it.0).chain(asked))
     }
 
     /// Once something has been signed, a failure that does not tell its outcome leaves that open.
-    pub fn weigh(&self, failure: &mut Failure) {
+    pub async fn weigh(&self, failure: &mut Failure) {
+        // That this try was not sent says nothing of an earlier one.
+        let named = lock(&self.named).clone();
+        for client_id in named {
+            if matches!(failure.code, Code::Unavailable | Code::NotSent)
+                && let Some(trader) = &self.trader
+                && let Some(earlier) = self.client.try_under_way(trader, client_id).await
+            {
+                let why = format!(
+                    "{earlier} has this client id and may have run, or may yet: {}",
+                    failure.message
+                );
+                *failure = Code::Unresolved.because(why).about(earlier, true);
+            }
+        }
         let last = lock(&self.signed).last().map(|it| it.0);
         if let Some(last) = last {
             self.weigh_for(last, failure);
@@ -169,16 +353,37 @@ impl Context {
         };
         match self.genesis.find_market(name).ok().map(|it| it.0).filter(is_known) {
             Some(market) => self.units(market),
-            None => self.look_up(name, side).await,
+            // An id states its market's terms.
+            None => match MarketId::named(name).and_then(|id| self.units(id).ok()) {
+                Some(units) => Ok(units),
+                None => self.look_up(name, side).await,
+            },
         }
     }
 
-    /// The same, on its groups' present word.
+    pub async fn some_market(&self, name: &Option<String>) -> Result<Option<Arc<Units>>> {
+        let Some(name) = name else { return Ok(None) };
+        self.market(name, None).await.map(Some)
+    }
+
+    pub async fn namesakes(&self, name: &str) -> Result<Vec<Arc<Units>>> {
+        self.look_up(name, None).await?;
+        self.known_namesakes(name)
+    }
+
+    /// The market that has taken the place of `units`, unless the caller has named that by its id.
+    pub async fn successor(&self, name: &str, units: &Units) -> Option<Arc<Units>> {
+        let present = self.look_up(&units.name, None).await.ok()?;
+        (present.id != units.id && name != units.key()).then_some(present)
+    }
+
+    /// The market with this name, on its groups' present word.
     pub async fn look_up(&self, name: &str, side: Option<Side>) -> Result<Arc<Units>> {
         let market = match side {
             Some(side) => self.client.find_market_for(name, side).await?,
             None => self.client.find_market(name).await?,
         };
+        self.note_news();
         let mut confirmed = lock(&self.confirmed);
         if !confirmed.contains(&market) {
             confirmed.push(market);

@@ -7,7 +7,7 @@ use harbourline_types::{ActionId, DecimalError, Reason, UnknownName};
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 words! {
-    /// `docs/trading.md` says after which of these it is safe to sign an action anew.
+    /// `docs/retries.md` says after which of these it is safe to sign an action anew.
     pub enum Code {
         BadRequest, NotSent, NotOpen, Refused, NeverRan, Forgotten, ClientIdUsed,
         Unresolved, Unreachable, InDoubt, RetryTooOld, Pruned, Duplicate, Conflict,
@@ -28,13 +28,18 @@ shown! {
         pub reason: Option<Box<str>>,
         /// The group's signed refusal.
         pub certificate: Option<Box<str>>,
+        /// For a stream of trades, the `after` from which another misses and repeats nothing.
+        pub resume: Option<Box<str>>,
+        /// After `duplicate`, how many lots the first try is known to have filled.
+        pub filled_lots: Option<u64>,
     }
 }
 
 impl Code {
     pub fn because(self, message: impl ToString) -> Failure {
         let (message, might_run) = (message.to_string(), false);
-        Failure { code: self, message, might_run, id: None, reason: None, certificate: None }
+        let (id, reason, certificate, resume, filled_lots) = Default::default();
+        Failure { code: self, message, might_run, id, reason, certificate, resume, filled_lots }
     }
 
     /// Whether it says what became of an action, and so stands even if one has been signed.
@@ -48,6 +53,17 @@ impl Code {
 }
 
 impl Failure {
+    /// The `reason` of a call that a group or broker of an earlier format would not know.
+    pub const NOT_UPGRADED: &str = "not_upgraded";
+
+    pub fn lacks_grant(&self) -> bool {
+        self.code == Code::Private || self.reason.as_deref() == Some(&word(Reason::NotAuthorised))
+    }
+
+    pub fn resumed_at(self, cursor: impl ToString) -> Failure {
+        Failure { resume: Some(cursor.to_string().into()), ..self }
+    }
+
     pub fn about(self, id: ActionId, might_run: bool) -> Failure {
         Failure { id: Some(id.to_string()), might_run, ..self }
     }
@@ -70,7 +86,9 @@ impl From<Error> for Failure {
             Error::NeverRan { id, .. } => done(Code::NeverRan, id),
             Error::Forgotten(id) => done(Code::Forgotten, id),
             Error::ClientIdUsed { first, .. } => done(Code::ClientIdUsed, first),
-            Error::RanAs { first, .. } => done(Code::NotOpen, first),
+            Error::RanAs { first, .. } => {
+                Failure { reason: Some("ran_as".into()), ..done(Code::NotOpen, first) }
+            }
             Error::MayHaveRun(answer) => open(Code::RetryTooOld, &answer.id),
             Error::Conflict(id) => open(Code::Conflict, id),
             Error::Unresolved(id) | Error::Overloaded { id, .. } => open(Code::Unresolved, id),
@@ -81,6 +99,9 @@ impl From<Error> for Failure {
             Error::Invalid(SubmitError::Malformed)
             | Error::Unknown(_)
             | Error::TwoOrders { .. } => plain(Code::BadRequest),
+            Error::Invalid(SubmitError::NotUpgraded) => {
+                Failure { reason: Some(Failure::NOT_UPGRADED.into()), ..plain(Code::NotSent) }
+            }
             Error::Invalid(_)
             | Error::NotSent(_)
             | Error::GroupUnreachable { .. }

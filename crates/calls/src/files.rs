@@ -2,10 +2,10 @@
 
 use crate::account::readable;
 use crate::context::{Context, parse, parse_some};
-use crate::failure::{Code, Result};
+use crate::failure::{Code, Failure, Result};
 use crate::markets::{Member, members};
 use crate::shapes::{ById, Side, texts, word};
-use harbourline_client::proof::{Kind, Question};
+use harbourline_client::proof::{Detail, End, Kind, Question, Served};
 use harbourline_client::{CheckedFile, Contents, Error, Form, SavedCertificate, identified};
 use harbourline_types::{
     self as types, ClaimResult, Genesis, Millis, Record, RecordRef, Roster, Terms,
@@ -39,6 +39,10 @@ given! {
         pub assets: Option<Vec<String>>,
         /// By default, the account's beginning.
         pub since: Option<Millis>,
+    }
+
+    pub struct FileTexts {
+        pub texts: Vec<String>,
     }
 
     pub struct FileText {
@@ -98,9 +102,32 @@ shown! {
         pub is_confirmed: bool,
     }
 
+    pub struct Confirmed {
+        #[serde(flatten)]
+        pub proved: Proved,
+        /// The file anew, with the present members' word for it.
+        pub file: String,
+    }
+
+    /// A trade of an order whose account is private.
+    pub struct TapeTrade {
+        pub fill: String,
+        pub price: String,
+        pub amount: String,
+    }
+
     pub struct Proof {
         #[serde(flatten)]
         pub proved: Proved,
+        /// The order's trades. Whoever may not read its account gets `tape`, and no `account`.
+        pub own_trades: Vec<crate::units::Trade>,
+        pub tape: Vec<TapeTrade>,
+        pub claims: Vec<Claim>,
+        /// The fills in which the claimant that was asked about asked for this offer.
+        pub claimants_fills: Vec<String>,
+        /// If the order had not ended, the proof reaches only to this time, and leaves out these fills.
+        pub open_at: Option<Millis>,
+        pub in_doubt: Vec<String>,
         pub file: String,
     }
 
@@ -114,11 +141,11 @@ shown! {
     }
 
     pub struct Claim {
-        /// From 1, in the order of arrival.
-        pub place: u32,
+        /// From 1, in the order of arrival. A proof also has claims that another group served.
+        pub place: Option<u32>,
         pub fill: String,
         pub time: Millis,
-        /// `queued`, `reserved`, or why it was refused.
+        /// `queued`, `reserved`, `elsewhere`, or why it was refused.
         pub result: String,
         pub amount: Option<String>,
     }
@@ -146,8 +173,12 @@ fn trades(cx: &Context, genesis: &Genesis, terms: &Terms) -> Result<Vec<FillTrad
 /// Its text, with what a stranger needs to check it offline, as far as that can be had.
 async fn write(cx: &Context, file: &mut CheckedFile) -> Result<String> {
     cx.client.vouch_for(file).await?;
+    text_of(&cx.genesis, file)
+}
+
+fn text_of(genesis: &Genesis, file: &CheckedFile) -> Result<String> {
     let mut text = Vec::new();
-    file.write(&cx.genesis, &mut text).map_err(|error| Code::Unavailable.because(error))?;
+    file.write(genesis, &mut text).map_err(|error| Code::Unavailable.because(error))?;
     Ok(String::from_utf8_lossy(&text).into_owned())
 }
 
@@ -235,11 +266,55 @@ pub async fn prove(cx: &Context, query: ProofQuery) -> Result<Proof> {
         ProofKind::Claims => Kind::Claims,
         ProofKind::Cancel => Kind::Cancel,
     };
-    let question =
-        Question { kind, order: parse(&query.order)?, claimant: parse_some(&query.claimant)? };
+    let question = Question {
+        kind,
+        order: cx.id(&query.order).await?,
+        claimant: parse_some(&query.claimant)?,
+    };
     cx.client.catch_up().await;
     let mut file = CheckedFile::proof(&cx.genesis, cx.client.prove(question).await?)?;
-    Ok(Proof { proved: proved(cx, &cx.genesis, &file, true)?, file: write(cx, &mut file).await? })
+    let text = write(cx, &mut file).await?;
+    let Contents::Proof(_, finding) = &file.contents else { return Err(Error::Nonsense.into()) };
+    let units = finding.start.value.map(|it| cx.units(it.market)).transpose()?;
+    let mut tape = Vec::new();
+    for (entry, it) in
+        finding.tape.iter().filter_map(|it| Some((&it.value, it.value.trade.as_ref()?)))
+    {
+        let units = cx.units(entry.limit.market)?;
+        let (price, amount) = (units.price.format(it.price), units.size.format(it.lots));
+        tape.push(TapeTrade { fill: it.fill.to_string(), price, amount });
+    }
+    let claims = if let Detail::Claims(claims) = &finding.detail { &claims[..] } else { &[] };
+    let theirs = claims
+        .iter()
+        .filter(|it| question.claimant.is_some_and(|id| it.value.claimants.contains(&id)));
+    let shown = claims.iter().map(|it| {
+        let (result, lots) = match it.value.result {
+            Served::Queued => ("queued".to_owned(), None),
+            Served::Reserved(lots) => ("reserved".to_owned(), Some(lots)),
+            Served::Elsewhere(lots) => ("elsewhere".to_owned(), Some(lots)),
+            Served::Refused(reason) => (word(reason), None),
+        };
+        let amount = units.as_ref().zip(lots).map(|(units, lots)| units.size.format(lots));
+        Claim {
+            place: it.value.place,
+            fill: it.value.fill.to_string(),
+            time: it.time,
+            result,
+            amount,
+        }
+    });
+    let own = finding.trades.iter().map(|it| cx.trade(&it.value, it.time, Some(it.at)));
+    Ok(Proof {
+        proved: proved(cx, &cx.genesis, &file, true)?,
+        own_trades: own.collect::<Result<_>>()?,
+        tape,
+        claims: shown.collect(),
+        claimants_fills: texts(theirs.map(|it| it.value.fill)),
+        open_at: matches!(finding.end.value, End::Open(_)).then_some(finding.end.time),
+        in_doubt: texts(&finding.in_doubt),
+        file: text,
+    })
 }
 
 pub async fn fetch_statement(
@@ -261,7 +336,7 @@ pub async fn fetch_statement(
 }
 
 pub async fn fetch_claims(cx: &Context, ById { id }: ById) -> Result<Vec<Claim>> {
-    let offer = parse(&id)?;
+    let offer = cx.id(&id).await?;
     cx.client.catch_up().await;
     let last = cx.client.last_claim(offer, u64::MAX).await?;
     let claims = cx.client.claims(offer, last, usize::MAX).await?;
@@ -279,7 +354,13 @@ pub async fn fetch_claims(cx: &Context, ById { id }: ById) -> Result<Vec<Claim>>
             claim.proof.header().time,
             units.as_ref().zip(lots).map(|(it, lots)| it.size.format(lots)),
         );
-        Claim { place: claim.value.place, fill: claim.value.fill.to_string(), time, result, amount }
+        Claim {
+            place: Some(claim.value.place),
+            fill: claim.value.fill.to_string(),
+            time,
+            result,
+            amount,
+        }
     });
     Ok(shown.collect())
 }
@@ -302,17 +383,31 @@ fn retired(
     retired.map_err(|_| Code::Forged.because("its signers were never members"))
 }
 
+pub async fn join_certificates(cx: &Context, FileTexts { texts }: FileTexts) -> Result<String> {
+    let each = texts.iter().map(|it| SavedCertificate::from_json(it));
+    let joined =
+        SavedCertificate::joining(&cx.genesis, each.collect::<Result<Vec<_>, _>>()?).to_json();
+    match read(cx, &joined) {
+        Ok((genesis, file)) => text_of(&genesis, &file),
+        // It names an asset that this client has not heard of, and whoever checks it may have.
+        Err(failure) if failure.code == Code::CannotTell => Ok(joined),
+        Err(failure) => Err(failure),
+    }
+}
+
 pub async fn verify_certificate(cx: &Context, FileText { text }: FileText) -> Result<Proved> {
     let (genesis, file) = read(cx, &text)?;
     if !retired(&genesis, &file, &cx.client.roster().await?)?.is_empty() {
-        return Err(
-            Code::CannotTell.because("its signers have been replaced; use confirmCertificate")
-        );
+        let why = "cannot tell: its signers have been replaced, so have it confirmed";
+        return Err(Failure {
+            reason: Some("retired_signers".into()),
+            ..Code::CannotTell.because(why)
+        });
     }
     proved(cx, &genesis, &file, false)
 }
 
-pub async fn confirm_certificate(cx: &Context, FileText { text }: FileText) -> Result<Proved> {
+pub async fn confirm_certificate(cx: &Context, FileText { text }: FileText) -> Result<Confirmed> {
     cx.client.all_assets().await?;
     let (genesis, mut file) = read(cx, &text)?;
     if let Some(stranger) =
@@ -328,11 +423,20 @@ pub async fn confirm_certificate(cx: &Context, FileText { text }: FileText) -> R
         return Err(Error::Unconfirmed.into());
     }
     let asked = retired(&genesis, &file, &roster)?;
-    if cx.client.in_history(&asked, &mut file.grounds.vouchers).await?.contains(&Some(false)) {
+    let mut verdicts = cx.client.in_history(&asked, &mut file.grounds.vouchers).await?;
+    // Countersigned records are in no history, but the fill that they tell of must be.
+    for (header, verdict) in asked.iter().zip(&mut verdicts) {
+        if let (Contents::Certificate(_, proved), Some(_)) =
+            (&file.contents, header.countersigned())
+        {
+            *verdict = cx.client.history_agrees(proved).await?;
+        }
+    }
+    if verdicts.contains(&Some(false)) {
         return Err(
             Code::Forged.because("retired keys signed it, and it is not in its group's history")
         );
-    } else if !retired(&genesis, &file, &roster)?.is_empty() {
+    } else if verdicts.contains(&None) {
         return Err(Code::CannotTell
             .because("its signers have been replaced, and no present member can vouch for it"));
     }
@@ -342,5 +446,5 @@ pub async fn confirm_certificate(cx: &Context, FileText { text }: FileText) -> R
     {
         return Err(Code::Forged.because(format!("it leaves out a claim (record {at})")));
     }
-    proved(cx, &genesis, &file, true)
+    Ok(Confirmed { proved: proved(cx, &genesis, &file, true)?, file: write(cx, &mut file).await? })
 }

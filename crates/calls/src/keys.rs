@@ -15,7 +15,7 @@ given! {
         pub assets: Option<Vec<String>>,
     }
 
-    /// It takes the place of the key's last grant. `docs/trading.md` says what a thief could do with each right.
+    /// It takes the place of the key's last grant. `docs/keys.md` says what a thief could do with each right.
     pub struct NewGrant {
         pub key: String,
         /// By default, all.
@@ -109,7 +109,7 @@ pub async fn fetch_grants(cx: &Context, InAssets { assets }: InAssets) -> Result
             asset: cx.symbol(group),
             trade: it.rights.trade,
             name_offers: it.rights.name_offers,
-            fee: it.rights.fee.map(|fee| Fee { to: fee.to.checksummed(), ppm: fee.ppm }),
+            fee: it.rights.fee.map(Fee::from),
             withdraw: it.rights.withdraw,
             daily_limit: scale.format(it.rights.daily_limit),
             transferred: scale.format(it.transferred),

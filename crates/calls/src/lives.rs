@@ -3,8 +3,9 @@
 use crate::answers::Status;
 use crate::context::Context;
 use crate::failure::Result;
+use crate::order_watch::BareOrder;
 use crate::orders::Order;
-use crate::placing::TimeInForce;
+use crate::placing::{TimeInForce, options_of};
 use crate::shapes::word;
 use crate::units::value_of;
 use harbourline_client::{AccountCommit, Error, SettledTrade, Signed, Unserved};
@@ -33,6 +34,11 @@ pub struct Life {
     /// The last record that its answer lists, which may say what a replaced order had filled.
     last_listed: Option<RecordRef>,
     counted: Option<Lots>,
+    /// What it gave back as it ended, while fills held the rest.
+    given_back: Lots,
+    /// What its close said that it had filled, and whether that released any of it.
+    close: Option<(Lots, bool)>,
+    pub is_older_than_history: bool,
 }
 
 fn order_of(record: &Record) -> Option<ActionId> {
@@ -79,6 +85,11 @@ impl Lives {
     ) {
         let time = commit.proven.header().time;
         for (_, record) in commit.records() {
+            if let Record::Closing { order, released, .. } = record
+                && !skips(*order)
+            {
+                self.all.entry(*order).or_default().given_back += released;
+            }
             let Some(id) = order_of(record).filter(|id| !skips(*id)) else { continue };
             let life = self.all.entry(id).or_default();
             life.changed_at = life.changed_at.max(time);
@@ -96,6 +107,7 @@ impl Lives {
                 }
                 Record::Closed(it) => {
                     (life.has_ended, life.reason) = (true, Some(it.cause.reason()));
+                    life.close = Some((it.filled, it.released > 0));
                     life.was_replaced = it.cause == CloseCause::Replaced;
                 }
                 Record::Reduced(it) if it.released > 0 => {
@@ -151,6 +163,11 @@ impl Walk {
         }
     }
 
+    /// The height of the account's next commit back, or 0 if that is not known.
+    pub fn next_height(&self) -> Height {
+        self.next.unwrap_or(0)
+    }
+
     /// The next order that was placed at `since` or later.
     pub async fn next(
         &mut self,
@@ -178,6 +195,10 @@ impl Walk {
                     }
                 }
                 continue;
+            }
+            if self.next.is_none() && since > 0 {
+                let head = cx.client.balance(asset, account).await?;
+                (self.next, self.in_doubt) = (Some(head.value.height), head.in_doubt());
             }
             if self.next == Some(0) {
                 return Ok(None);
@@ -232,6 +253,63 @@ impl From<OrderDetail> for Life {
 impl Life {
     pub fn trades(&self) -> impl Iterator<Item = &SettledTrade> {
         self.trades.iter()
+    }
+
+    pub fn signed(&self) -> Option<&Signed> {
+        self.signed.as_ref()
+    }
+
+    /// Whether it had traded before the read that it is known by.
+    pub fn lacks_trades(&self) -> bool {
+        self.known.as_ref().is_some_and(|it| it.open.filled > 0)
+    }
+
+    pub fn older_than_history(self) -> Life {
+        Life { is_older_than_history: true, ..self }
+    }
+
+    /// For an order with no start. It `goes_on` if a later commit touches it.
+    pub fn bare(&self, cx: &Context, id: ActionId, goes_on: bool) -> BareOrder {
+        let status = match self.close {
+            Some((_, true)) => Status::Cancelled,
+            None if goes_on => Status::Resting,
+            _ => Status::Filled,
+        };
+        let market = self.trades.front().and_then(|it| cx.genesis.market_name(it.trade.id.market));
+        let (filled_lots, changed_at) = (self.close.map(|it| it.0), self.changed_at);
+        BareOrder { id: id.to_string(), market, status, filled_lots, changed_at }
+    }
+
+    /// The leg in `market` that another group pays for, of a sweep whose home's leg has `status`.
+    pub async fn leg_elsewhere(
+        &self,
+        cx: &Context,
+        id: ActionId,
+        (market, status): (&str, Status),
+    ) -> Result<Order> {
+        let legs = self.signed.iter().flat_map(|it| it.action.limits());
+        let limit = *Vec::from_iter(legs)
+            .into_iter()
+            .find(|it| cx.is_named(it.market, market))
+            .ok_or(Error::Nonsense)?;
+        let payer = cx.units(limit.market)?.pair.paying_group(limit.side);
+        if status != Status::Filled {
+            let limit =
+                self.limits(&cx.genesis, payer).into_iter().find(|it| it.market == limit.market);
+            return Ok(Order { status, ..self.order(cx, id, limit.ok_or(Error::Nonsense)?)? });
+        }
+        // It filled, so the payer has it. The home's times say nothing of when that was there.
+        let mut walk = Walk::new(payer, None);
+        while let Some((found, mut life)) = walk.next(cx, 0).await? {
+            if found == id {
+                life.signed = self.signed.clone();
+                let leg =
+                    life.orders(cx, payer, id).await?.into_iter().find(|it| it.market == market);
+                return leg.ok_or_else(|| Error::Timeout.into());
+            }
+        }
+        let why = format!("{id} has filled, and has yet to settle in {}", cx.symbol(payer));
+        Err(crate::failure::Code::Unavailable.because(why))
     }
 
     pub fn has_start(&self) -> bool {
@@ -352,40 +430,62 @@ impl Life {
             (false, false) => Status::Pending,
         };
         let (value, is_whole) = (value_of(trades.iter().map(|it| &it.trade)), earlier == 0);
-        let is_open = matches!(status, Status::Resting | Status::Pending);
+        let is_open = status.is_open();
         if is_open {
             cx.note_order(id, limit.market);
         }
         let fee = trades.iter().map(|it| it.trade.fee).sum::<Option<u64>>().filter(|_| is_whole);
+        let (time_in_force, expires_at, broker_fee) = match (action, known) {
+            (None, Some(it)) => {
+                let tif = if it.post_only { TimeInForce::PostOnly } else { TimeInForce::Gtc };
+                (Some(tif), it.open.expires_at, it.fee.map(Into::into))
+            }
+            _ => action.map(options_of).unwrap_or_default(),
+        };
+        let mut sweep = Vec::new();
+        for name in action
+            .filter(|_| is_sweep)
+            .into_iter()
+            .flat_map(Action::limits)
+            .filter_map(|it| cx.genesis.market_name(it.market))
+        {
+            if !sweep.contains(&name) {
+                sweep.push(name);
+            }
+        }
         Ok(Order {
             id: id.to_string(),
-            client_id: self
-                .signed
-                .as_ref()
-                .map_or(known.and_then(|it| it.client_id), |it| it.client_id)
-                .map(|it| it.to_string()),
+            client_id: match &self.signed {
+                Some(signed) => crate::answers::name_of(signed),
+                None => known.and_then(|it| it.client_id).map(|it| it.to_string()),
+            },
+            market_key: units.key(),
+            sweep,
+            broker_fee,
+            trades: trades
+                .iter()
+                .map(|it| cx.trade(&it.trade, it.time, Some(it.at)))
+                .collect::<Result<_>>()?,
+            in_doubt: Vec::new(),
             market: units.name.clone(),
             side: limit.side.into(),
             status,
             price: units.price.format(limit.price),
             amount: units.size.format(size),
             filled: units.size.format(filled),
-            remaining: units.size.format(if is_open { size - filled } else { 0 }),
+            remaining: units.size.format(if is_open {
+                (size - filled).saturating_sub(self.given_back)
+            } else {
+                0
+            }),
             counted: units.size.format(counted),
             cost: is_whole.then(|| units.cost(value)),
             average: units.average(value, traded.into()).filter(|_| is_whole),
             fee: fee.map(|it| {
                 cx.money(units.pair.paying_group(limit.side), units.paid(limit.side).format(it))
             }),
-            time_in_force: match (placed.map(|it| it.tif), known) {
-                (Some(types::TimeInForce::Gtc), _) => Some(TimeInForce::Gtc),
-                (Some(types::TimeInForce::Ioc), _) => Some(TimeInForce::Ioc),
-                (Some(types::TimeInForce::Fok), _) => Some(TimeInForce::Fok),
-                (Some(types::TimeInForce::PostOnly), _) => Some(TimeInForce::PostOnly),
-                (None, known) => known
-                    .map(|it| if it.post_only { TimeInForce::PostOnly } else { TimeInForce::Gtc }),
-            },
-            expires_at: placed.map_or(known.and_then(|it| it.open.expires_at), |it| it.expires_at),
+            time_in_force,
+            expires_at,
             replaces: placed.and_then(|it| it.replaces).map(|it| it.to_string()),
             reason: self
                 .reason

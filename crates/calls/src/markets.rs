@@ -1,34 +1,17 @@
-//! What anyone may read: the network, its markets, their books, trades and candles.
+//! What anyone may read: the network, its markets and their books.
 
-use crate::context::{Context, LiveBook, lock, parse, parse_some};
+use crate::context::{Context, LiveBook, lock};
 use crate::failure::{Code, Failure, Result, bad};
-use crate::shapes::{InAssets, InMarket, Nothing, Side, texts, word};
+use crate::shapes::{InAssets, Nothing, Side, texts, word};
 use crate::table::Stream;
 use crate::units::Units;
 use futures_util::{StreamExt, future::join_all, stream};
-use harbourline_client::chain::{Cursor, Delta, Link, Width, end_of};
-use harbourline_client::{
-    Book, Error, Options, Progress, Reply, Unserved, Vigilance, identified_prints, rt,
-};
-use harbourline_types::{
-    self as types, CandlesQuery, Feed, Fetch, GroupId, Millis, Query, Reading, RecordRef,
-    SignedHeader, Topic, limits,
-};
+use harbourline_client::{Book, rt};
+use harbourline_types::{self as types, GroupId, Millis, Reading, SignedHeader, limits};
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::sync::watch;
 
 const PAGE: u32 = 100;
-/// A walk back through a market's changes ends its page after this many, unless it must reach a time.
-const MOST_DELTAS: usize = 4096;
-const DELTAS_AT_ONCE: u32 = 64;
-const OF_TRADES: Vigilance = Vigilance {
-    check_gap: Duration::from_secs(2),
-    pause: Duration::from_millis(400),
-    backlog: 1024,
-    widest: Width { links: 100_000, bytes: 64 << 20 },
-};
-
 given! {
     pub struct BookQuery {
         pub market: String,
@@ -42,35 +25,13 @@ given! {
         pub side: Side,
     }
 
-    pub struct CandleQuery {
-        pub market: String,
-        /// Whole minutes, such as `1m`, `15m`, `4h` or `1d`; by default `1m`.
-        pub timeframe: Option<String>,
-        /// The first that start from then on. With none, the last.
-        pub since: Option<Millis>,
-        pub before: Option<Millis>,
-        pub limit: Option<u32>,
-    }
-
-    pub struct TapeQuery {
-        pub market: String,
-        /// The first from then on, up to a time before which all have settled. With none, the last.
-        pub since: Option<Millis>,
-        /// An earlier page's `earlier`.
-        pub before: Option<String>,
-        pub limit: Option<u32>,
-    }
-
-    pub struct TapeWatch {
-        pub market: String,
-        /// A trade's or a page's `cursor`. With none, it starts now.
-        pub after: Option<String>,
-    }
 }
 
 shown! {
     pub struct Asset {
         pub symbol: String,
+        /// The number of its group, with which its actions' ids start.
+        pub group: u16,
         pub decimals: u8,
         /// The issuer's account, from which deposits come and to which withdrawals go.
         pub reserve: Option<String>,
@@ -78,12 +39,16 @@ shown! {
 
     pub struct Market {
         pub name: String,
+        /// Stands for its name, even once that has passed to a successor.
+        pub key: String,
         pub base: String,
         pub quote: String,
         pub amount_step: String,
         pub price_step: String,
         #[cfg_attr(test, ts(type = "\"open\" | \"halted\" | \"unlisted\" | \"delisted\""))]
         pub state: String,
+        /// When it came into that state, or 0 if it was founded so.
+        pub since: Millis,
     }
 
     /// What this client knows so far.
@@ -95,6 +60,8 @@ shown! {
         pub account: Option<String>,
         pub assets: Vec<Asset>,
         pub markets: Vec<Market>,
+        /// Those whose names have passed to others.
+        pub past_markets: Vec<Market>,
         /// The brokers that answer.
         pub brokers: Vec<String>,
     }
@@ -133,67 +100,16 @@ shown! {
         /// Best first.
         pub bids: Vec<Level>,
         pub asks: Vec<Level>,
+        /// The number of the last change to each side, as text, since it may pass 2^53.
+        pub bids_sequence: String,
+        pub asks_sequence: String,
+        pub time: Millis,
         /// False if it is crossed, but its halves may never have stood so together.
         pub is_consistent: bool,
         /// Undecided fills that may have taken some of it.
         pub in_doubt: Vec<String>,
     }
 
-    pub struct Candle {
-        pub start: Millis,
-        pub open: String,
-        pub high: String,
-        pub low: String,
-        pub close: String,
-        /// In the base asset, and in the quote.
-        pub volume: String,
-        pub cost: String,
-        pub trades: u64,
-    }
-
-    pub struct Candles {
-        /// Oldest first. An interval with no trade has none.
-        pub candles: Vec<Candle>,
-        /// The group keeps none that starts before this.
-        pub kept_from: Millis,
-    }
-
-    pub struct Ticker {
-        pub market: String,
-        pub last: Option<String>,
-        pub bid: Option<String>,
-        pub ask: Option<String>,
-        /// The last 24 hours, if they had a trade.
-        pub day: Option<Candle>,
-        /// False if the group has kept candles for less than a day, so that `day` may lack trades.
-        pub is_whole: bool,
-    }
-
-    /// A trade as anyone sees it.
-    pub struct PublicTrade {
-        pub id: String,
-        pub market: String,
-        /// The taker's.
-        pub side: Side,
-        pub price: String,
-        pub amount: String,
-        pub time: Millis,
-        /// Where its certificate is, for `fetchFill`.
-        pub place: String,
-        pub cursor: String,
-    }
-
-    pub struct Tape {
-        /// Oldest first.
-        pub trades: Vec<PublicTrade>,
-        /// For `watchTrades`, to go on from when the page was read.
-        pub cursor: Option<String>,
-        /// Asks for the page before. A market with many changes and few trades can give a short page.
-        pub earlier: Option<String>,
-        /// Whether what came before is not served.
-        pub is_pruned: bool,
-        pub in_doubt: Vec<String>,
-    }
 }
 
 pub fn page_size(limit: Option<u32>) -> Result<u32> {
@@ -202,18 +118,25 @@ pub fn page_size(limit: Option<u32>) -> Result<u32> {
 }
 
 pub async fn fetch_network(cx: &Context, _: Nothing) -> Result<Network> {
+    Ok(network(cx, cx.client.answering_members().await.into_iter().map(|it| it.address).collect()))
+}
+
+pub fn network(cx: &Context, brokers: Vec<String>) -> Network {
     let genesis = &cx.genesis;
-    let asset = |group| {
+    let asset = |group: GroupId| {
         let types::Asset { symbol, decimals, reserve, .. } = &genesis[group];
         Asset {
             symbol: symbol.clone(),
+            group: group.0,
             decimals: *decimals,
             reserve: reserve.map(|it| it.checksummed()),
         }
     };
-    let market = |id| {
-        let units = cx.units(id).ok()?;
+    let market = |listing: types::Listing| {
+        let (id, units) = (listing.market, Units::of(genesis, listing.market)?);
         Some(Market {
+            key: units.key(),
+            since: listing.since,
             name: units.name.clone(),
             base: cx.symbol(units.pair.base),
             quote: cx.symbol(units.pair.quote),
@@ -222,20 +145,25 @@ pub async fn fetch_network(cx: &Context, _: Nothing) -> Result<Network> {
             state: word(genesis.market_state(id)),
         })
     };
-    Ok(Network {
-        brokers: cx.client.answering_members().await.into_iter().map(|it| it.address).collect(),
+    let named = genesis.named_markets();
+    let (present, past): (Vec<_>, _) =
+        genesis.listings().into_iter().partition(|it| named.contains(&it.market));
+    Network {
+        brokers,
         id: genesis.id().to_string(),
         name: genesis.name.clone(),
         is_test: genesis.test_network,
         account: cx.account().ok().map(|it| it.checksummed()),
         assets: genesis.groups().map(asset).collect(),
-        markets: genesis.named_markets().into_iter().filter_map(market).collect(),
-    })
+        markets: present.into_iter().filter_map(market).collect(),
+        past_markets: past.into_iter().filter_map(market).collect(),
+    }
 }
 
 /// A market is known if either of its groups has answered.
 pub async fn load_markets(cx: &Context, nothing: Nothing) -> Result<Network> {
     let each = cx.client.learn_markets().await;
+    cx.note_news();
     match each.iter().all(|it| it.1.is_err()).then(|| each.into_iter().next()).flatten() {
         Some((_, Err(error))) => Err(error.into()),
         _ => fetch_network(cx, nothing).await,
@@ -287,6 +215,9 @@ fn show_book(units: &Units, book: &Book, depth: usize) -> OrderBook {
         market,
         bids: half(&book.bids),
         asks: half(&book.asks),
+        bids_sequence: book.sequences[0].to_string(),
+        asks_sequence: book.sequences[1].to_string(),
+        time: book.time,
         is_consistent: !book.is_unconfirmed,
         in_doubt,
     }
@@ -303,7 +234,7 @@ pub async fn fetch_order_book(
     cx.by_market(&market, read).await
 }
 
-async fn best(cx: &Context, units: &Units, side: types::Side) -> Result<Option<String>> {
+pub async fn best(cx: &Context, units: &Units, side: types::Side) -> Result<Option<String>> {
     let pages = cx.client.half_book(units.id, side, 1).await?;
     Ok(pages.first().and_then(|it| it.value.levels.first()).map(|it| units.price.format(it.price)))
 }
@@ -333,14 +264,23 @@ pub async fn watch_order_book(
     let (mut task, cx, of) = (rt::JoinSet::new(), cx.clone(), units.clone());
     task.spawn(async move {
         let follow = async {
+            let mut shown = [0; 2];
             loop {
-                match watch.next().await {
-                    Ok(_) => sender.send_replace(Some(Ok(watch.book(limits::MAX_PAGE as usize)))),
-                    Err(error) => break Failure::from(error),
-                };
+                watch.next().await?;
+                let mut book = watch.book(limits::MAX_PAGE as usize);
+                // One half may only be late, so a read says whether a cross stands.
+                if book.is_unconfirmed && book.sequences.iter().zip(shown).any(|(it, shown)| *it > shown) {
+                    book = cx.client.book(of.id, limits::MAX_PAGE).await?;
+                } else if book.is_unconfirmed {
+                    continue;
+                }
+                if book.sequences.iter().zip(shown).all(|(it, shown)| *it >= shown) {
+                    shown = book.sequences;
+                    sender.send_replace(Some(Ok(book)));
+                }
             }
         };
-        let failure = tokio::select! { it = follow => it, it = replaced(&cx, &of) => it };
+        let failure = tokio::select! { it = follow => { let Err::<std::convert::Infallible, Failure>(it) = it; it } it = replaced(&cx, &of) => it };
         sender.send_replace(Some(Err(failure)));
     });
     let next = move |(mut live, kept): (LiveBook, _)| {
@@ -352,181 +292,4 @@ pub async fn watch_order_book(
         }
     };
     Ok(stream::unfold((live, (task, shared)), next).boxed())
-}
-
-fn show_candle(units: &Units, candle: &types::Candle) -> Candle {
-    let [open, high, low, close] =
-        [candle.open, candle.high, candle.low, candle.close].map(|it| units.price.format(it));
-    let (volume, cost) = (units.size.format_wide(candle.lots), units.cost(candle.value));
-    Candle { start: candle.start, open, high, low, close, volume, cost, trades: candle.trades }
-}
-
-pub async fn fetch_ticker(cx: &Context, InMarket { market }: InMarket) -> Result<Ticker> {
-    let read = |units: Arc<Units>| async move {
-        let ticker =
-            async { Ok(cx.client.read(units.pair.base, Query::Ticker(units.id)).await?.value) };
-        let (bid, ask) = (best(cx, &units, types::Side::Buy), best(cx, &units, types::Side::Sell));
-        let (Reading::Ticker(ticker), bid, ask) = tokio::try_join!(ticker, bid, ask)? else {
-            return Err(Error::Nonsense.into());
-        };
-        let (last, day) = (
-            ticker.last.map(|it| units.price.format(it)),
-            ticker.day.map(|it| show_candle(&units, &it)),
-        );
-        Ok(Ticker { market: units.name.clone(), last, bid, ask, day, is_whole: ticker.is_whole })
-    };
-    cx.by_market(&market, read).await
-}
-
-fn interval_of(timeframe: &str) -> Option<Millis> {
-    let units = [("m", 1), ("h", 60), ("d", 1440), ("w", 7 * 1440)];
-    let (count, minutes) =
-        units.into_iter().find_map(|(unit, it)| Some((timeframe.strip_suffix(unit)?, it)))?;
-    count.parse::<Millis>().ok()?.checked_mul(minutes * 60_000).filter(|it| *it > 0)
-}
-
-pub async fn fetch_ohlcv(cx: &Context, query: CandleQuery) -> Result<Candles> {
-    let interval = interval_of(query.timeframe.as_deref().unwrap_or("1m"));
-    let interval = interval.ok_or_else(|| bad("a timeframe is like 1m, 15m, 4h, 1d or 1w"))?;
-    let (since, before, limit) = (query.since, query.before, page_size(query.limit)?);
-    if limit > limits::MAX_PAGE {
-        return Err(bad(format!("a page has at most {} candles", limits::MAX_PAGE)));
-    }
-    let read = |units: Arc<Units>| async move {
-        let query =
-            Query::Candles(CandlesQuery { market: units.id, interval, since, before, limit });
-        let Reading::Candles(page) = cx.client.read(units.pair.base, query).await?.value else {
-            return Err(Error::Nonsense.into());
-        };
-        let candles = page.candles.iter().map(|it| show_candle(&units, it)).collect();
-        Ok(Candles { candles, kept_from: page.kept_from.min((1 << 53) - 1) })
-    };
-    cx.by_market(&query.market, read).await
-}
-
-fn trades_in(units: &Units, delta: &Delta) -> Vec<PublicTrade> {
-    let show = |(position, (id, print)): (usize, (harbourline_client::TradeId, &types::Print))| {
-        PublicTrade {
-            id: id.to_string(),
-            market: units.name.clone(),
-            side: print.taker_side.into(),
-            price: units.price.format(print.price),
-            amount: units.size.format(print.lots),
-            time: print.time.unwrap_or(delta.time()),
-            place: print.record.to_string(),
-            cursor: format!("{}.{}", delta.depth.sequence, position + 1),
-        }
-    };
-    identified_prints(units.id, &delta.depth.trades).enumerate().map(show).collect()
-}
-
-fn topic(units: &Units) -> Topic {
-    Topic { group: units.pair.base, feed: Feed::Market(units.id) }
-}
-
-async fn tape(cx: &Context, units: &Units, query: &TapeQuery, most_deltas: usize) -> Result<Tape> {
-    let (limit, market) = (page_size(query.limit)? as usize, units.id);
-    let mark = match (query.since, &query.before) {
-        (Some(_), Some(_)) => return Err(bad("give since or before, not both")),
-        (Some(_), None) => {
-            match cx.client.read(units.pair.base, Query::Watermark(Some(market))).await?.value {
-                Reading::Watermark(mark) => Some(mark),
-                _ => return Err(Error::Nonsense.into()),
-            }
-        }
-        _ => None,
-    };
-    let (mut next, mut cursor, mut in_doubt) =
-        (parse_some::<RecordRef>(&query.before)?, None, Vec::new());
-    if next.is_none() {
-        let head = cx.client.head(topic(units)).await?;
-        let (sequence, last) = end_of(&head.value).map_err(Error::from)?;
-        next = if let Some(Cursor::Delta(at)) = last { Some(at) } else { None };
-        (cursor, in_doubt) = (Some(format!("{}.0", sequence + 1)), texts(head.in_doubt()));
-    }
-    let from = query.since.zip(mark.as_ref()).map(|(since, mark)| mark.settled_from(since));
-    let (mut trades, mut walked, mut is_pruned) = (Vec::new(), 0, false);
-    'walk: while let Some(at) = next {
-        let fetch = Fetch::deltas(market, at, DELTAS_AT_ONCE);
-        let deltas = match cx
-            .client
-            .request(move |core, now| core.fetch(now, fetch, Options::default()))
-            .await
-        {
-            Ok(Reply::Deltas(deltas)) => deltas,
-            Ok(_) => return Err(Error::Nonsense.into()),
-            Err(Error::Unserved(Unserved::NoSuchHistory)) => {
-                let is_needed =
-                    !cx.client.is_before(at.group, at.height, from.unwrap_or(0)).await?;
-                (next, is_pruned) = (None, is_needed);
-                break;
-            }
-            Err(error) => return Err(error.into()),
-        };
-        for delta in deltas {
-            if from
-                .map_or(trades.len() >= limit || walked >= most_deltas, |from| delta.time() < from)
-            {
-                break 'walk;
-            }
-            trades.extend(trades_in(units, &delta).into_iter().rev());
-            (next, walked) = (delta.depth.previous, walked + 1);
-        }
-    }
-    trades.reverse();
-    if let Some((since, mark)) = query.since.zip(mark) {
-        trades.retain(|it| (since..mark.before).contains(&it.time));
-        trades.sort_by_key(|it| it.time);
-        trades.truncate(limit);
-        (next, cursor) = (None, None);
-    }
-    Ok(Tape { trades, cursor, earlier: next.map(|it| it.to_string()), is_pruned, in_doubt })
-}
-
-pub async fn fetch_trades(cx: &Context, query: TapeQuery) -> Result<Tape> {
-    let query = &query;
-    cx.by_market(&query.market, |units| async move { tape(cx, &units, query, MOST_DELTAS).await })
-        .await
-}
-
-pub async fn fetch_last_trade(
-    cx: &Context,
-    InMarket { market }: InMarket,
-) -> Result<Option<PublicTrade>> {
-    let query = &TapeQuery { market, since: None, before: None, limit: Some(1) };
-    let mut tape = cx
-        .by_market(&query.market, |units| async move { tape(cx, &units, query, usize::MAX).await })
-        .await?;
-    if tape.trades.is_empty() && tape.is_pruned {
-        return Err(Error::from(Unserved::NoSuchHistory).into());
-    }
-    Ok(tape.trades.pop())
-}
-
-pub async fn watch_trades(
-    cx: &Context,
-    TapeWatch { market, after }: TapeWatch,
-) -> Result<Stream<PublicTrade>> {
-    let units = cx.look_up(&market, None).await?;
-    let mut follower = cx.client.follow(topic(&units), OF_TRADES).await?;
-    let end = end_of(&cx.client.head(topic(&units)).await?.value).map_err(Error::from)?;
-    let (first, seen): (u64, usize) = match after.as_ref().map(|it| it.split_once('.')) {
-        Some(Some((sequence, seen))) => (parse(sequence)?, parse(seen)?),
-        Some(None) => return Err(bad("after is no cursor of a trade")),
-        None => (end.0 + 1, 0),
-    };
-    follower.start_after(first.saturating_sub(1), end).await?;
-    let (cx, of) = (cx.clone(), units.clone());
-    let links = stream::unfold(follower, |mut it| async { Some((it.next().await, it)) });
-    let trades = links.flat_map(move |progress| {
-        stream::iter(match progress {
-            Ok(Progress::Link(Link::Delta(delta))) => {
-                let skipped = if delta.depth.sequence == first { seen } else { 0 };
-                trades_in(&units, &delta).into_iter().skip(skipped).map(Ok).collect()
-            }
-            Ok(_) => Vec::new(),
-            Err(error) => vec![Err(error.into())],
-        })
-    });
-    Ok(stream::select(trades, stream::once(async move { Err(replaced(&cx, &of).await) })).boxed())
 }

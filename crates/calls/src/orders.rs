@@ -1,24 +1,21 @@
-//! Reads and streams of an account's orders.
+//! Reads of an account's orders.
 
-use crate::account::{commits, readable};
 use crate::answers::{Answer, Status};
-use crate::context::{Context, parse};
+use crate::context::Context;
 use crate::failure::{Code, Result};
-use crate::lives::{self, Life, Lives, Walk};
+use crate::lives::{Life, Walk};
 use crate::markets::page_size;
-use crate::placing::TimeInForce;
+use crate::placing::{Fee, TimeInForce};
 use crate::shapes::{ById, Side, texts};
-use crate::table::Stream;
-use crate::trading::{ByClientId, ByIds};
-use crate::units::{Money, Units};
+use crate::trading::ByIds;
+use crate::units::{Money, Trade, Units};
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
-use harbourline_client::{AccountCommit, Certified, Error, PerGroup};
+use harbourline_client::{Certified, Error, PerGroup, Unserved, rt};
 use harbourline_types::{
-    self as types, ActionId, Escrowed, GroupId, Height, Millis, OrderDetail, Query, Reading, Which,
-    limits,
+    self as types, ActionId, Escrowed, GroupId, Millis, OrderDetail, Query, Reading, Which, limits,
 };
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 given! {
     pub struct OpenQuery {
@@ -30,17 +27,13 @@ given! {
 
     pub struct OrderQuery {
         pub market: String,
-        /// The first that were placed from then on. With none, the last.
+        /// The first that were placed from then on, to the end of the last one's millisecond. With none, the last.
         pub since: Option<Millis>,
         pub limit: Option<u32>,
         /// Only those that have ended.
         pub ended: Option<bool>,
     }
 
-    pub struct OrderWatch {
-        /// By default, all.
-        pub market: Option<String>,
-    }
 }
 
 shown! {
@@ -49,6 +42,10 @@ shown! {
         pub id: String,
         pub client_id: Option<String>,
         pub market: String,
+        /// Names that market even once it has a successor.
+        pub market_key: String,
+        /// For a sweep's leg, the markets of all its legs.
+        pub sweep: Vec<String>,
         pub side: Side,
         pub status: Status,
         pub price: String,
@@ -62,6 +59,9 @@ shown! {
         pub cost: Option<String>,
         pub average: Option<f64>,
         pub fee: Option<Money>,
+        /// Those that were read.
+        pub trades: Vec<Trade>,
+        pub broker_fee: Option<Fee>,
         pub time_in_force: Option<TimeInForce>,
         pub expires_at: Option<Millis>,
         pub replaces: Option<String>,
@@ -69,13 +69,20 @@ shown! {
         pub reason: Option<String>,
         pub placed_at: Millis,
         pub changed_at: Millis,
+        /// Undecided fills that may have filled some of it.
+        pub in_doubt: Vec<String>,
     }
 
+    #[derive(Default)]
     pub struct Orders {
         /// Oldest first.
         pub orders: Vec<Order>,
-        /// Whether some of the history that was asked for is not served.
+        /// Whether some of the history that was asked for is no longer kept. Open orders are listed anyway.
         pub is_pruned: bool,
+        /// The same, if a member that is away may keep it.
+        pub is_away: bool,
+        /// Assets that have joined, in which this key has no grant.
+        pub left_out: Vec<String>,
         /// Undecided fills that may have filled some of them.
         pub in_doubt: Vec<String>,
     }
@@ -96,7 +103,7 @@ shown! {
         Forgotten,
         Pending { is_in_doubt: bool },
         /// `answer` is `null` if that is private, a refusal, or cannot be had.
-        Answered { is_open: bool, answer: Option<Box<Answer>>, refusal: Option<String> },
+        Answered { is_open: bool, filled_lots: u64, answer: Option<Box<Answer>>, refusal: Option<String> },
     }
 }
 
@@ -114,11 +121,11 @@ impl Context {
 
 pub async fn fetch_receipt(cx: &Context, ById { id }: ById) -> Result<Option<Receipt>> {
     cx.client.catch_up().await;
-    cx.client.receipt(parse(&id)?).await?.map(|it| cx.receipt(&it)).transpose()
+    cx.client.receipt(cx.id(&id).await?).await?.map(|it| cx.receipt(&it)).transpose()
 }
 
 pub async fn fetch_fate(cx: &Context, ById { id }: ById) -> Result<Fate> {
-    let id: ActionId = parse(&id)?;
+    let id = cx.id(&id).await?;
     cx.client.catch_up().await;
     let standing = cx.client.fate(id).await?;
     Ok(match standing.fate.value {
@@ -126,19 +133,19 @@ pub async fn fetch_fate(cx: &Context, ById { id }: ById) -> Result<Fate> {
         types::Fate::Never => Fate::Never,
         types::Fate::Forgotten => Fate::Forgotten,
         types::Fate::Pending { in_doubt } => Fate::Pending { is_in_doubt: in_doubt },
-        types::Fate::Answered { open, .. } => {
+        types::Fate::Answered { open, filled, .. } => {
             let refusal =
                 standing.answer.as_ref().and_then(|it| it.refusal()).map(crate::shapes::word);
             let answer = match standing.answer {
                 Some(answer) => cx.answer(&answer).await.ok().map(Box::new),
                 None => None,
             };
-            Fate::Answered { is_open: open.is_some(), answer, refusal }
+            Fate::Answered { is_open: open.is_some(), filled_lots: filled, answer, refusal }
         }
     })
 }
 
-async fn details(
+pub async fn details(
     cx: &Context,
     asset: GroupId,
     which: Which,
@@ -151,7 +158,10 @@ async fn details(
 }
 
 /// Each thousand is a read of its own.
-async fn open_in(cx: &Context, asset: GroupId) -> Result<Vec<Certified<Vec<OrderDetail>>>, Error> {
+pub async fn open_in(
+    cx: &Context,
+    asset: GroupId,
+) -> Result<Vec<Certified<Vec<OrderDetail>>>, Error> {
     let (mut pages, mut after) = (Vec::new(), None);
     loop {
         let page = details(cx, asset, Which::Page { after, limit: limits::MAX_PAGE }).await?;
@@ -163,9 +173,18 @@ async fn open_in(cx: &Context, asset: GroupId) -> Result<Vec<Certified<Vec<Order
     }
 }
 
-async fn show_open(cx: &Context, detail: OrderDetail) -> Result<Vec<Order>> {
+/// `read` is what showed it.
+pub async fn show_open(
+    cx: &Context,
+    detail: OrderDetail,
+    read: Option<&Certified<Vec<OrderDetail>>>,
+) -> Result<Vec<Order>> {
     let id = detail.open.id;
-    Life::from(detail).orders(cx, id.group, id).await
+    let mut orders = Life::from(detail).orders(cx, id.group, id).await?;
+    for (order, read) in orders.iter_mut().zip(read) {
+        (order.changed_at, order.in_doubt) = (read.proof.header().time, texts(read.in_doubt()));
+    }
+    Ok(orders)
 }
 
 pub async fn fetch_open_orders(
@@ -186,230 +205,162 @@ pub async fn fetch_open_orders(
         PerGroup::from_iter(futures_util::future::join_all(each).await)
     };
     let (mut orders, mut in_doubt) = (Vec::new(), BTreeSet::new());
-    for page in cx.read_each(&assets, read).await?.0.into_iter().flat_map(|it| it.1) {
+    let (each, left_out) = cx.read_each(&assets, read).await?;
+    for page in each.into_iter().flat_map(|it| it.1) {
         in_doubt.extend(page.in_doubt());
-        for detail in page.value {
-            orders.extend(show_open(cx, detail).await?);
+        for detail in page.value.iter().cloned() {
+            orders.extend(show_open(cx, detail, Some(&page)).await?);
         }
     }
     orders.retain(|it| name.as_ref().is_none_or(|name| it.market == *name));
     orders.sort_by_key(|it| it.placed_at);
-    Ok(Orders { orders, is_pruned: false, in_doubt: texts(in_doubt) })
+    Ok(Orders { orders, left_out, in_doubt: texts(in_doubt), ..Orders::default() })
 }
 
-async fn open_by_id(cx: &Context, id: ActionId) -> Result<Option<Order>> {
-    match cx.client.order_detail(cx.account()?, id).await? {
-        Some(detail) => Ok(show_open(cx, detail).await?.pop()),
-        None => Ok(None),
-    }
+pub async fn open_by_id(cx: &Context, id: ActionId) -> Result<Option<Order>> {
+    let mut read = details(cx, id.group, Which::Id(id)).await?;
+    let Some(detail) = read.value.pop() else { return Ok(None) };
+    Ok(show_open(cx, detail, Some(&read)).await?.pop())
 }
 
 pub async fn fetch_open_orders_by_id(
     cx: &Context,
     ByIds { ids }: ByIds,
 ) -> Result<Vec<Option<Order>>> {
-    cx.client.catch_up().await;
-    try_join_all(ids.iter().map(|id| async move { open_by_id(cx, parse(id)?).await })).await
+    try_join_all(ids.iter().map(|id| async move { open_by_id(cx, cx.id(id).await?).await })).await
 }
 
-pub async fn fetch_open_order(
-    cx: &Context,
-    ByClientId { client_id, market }: ByClientId,
-) -> Result<Option<Order>> {
-    let (units, trader) = (cx.market(&market, None).await?, cx.trader()?);
-    let signer = Some(trader.public_key()).filter(|it| *it != trader.account());
-    let which = Which::Named { signer, client_id: Box::new(parse(&client_id)?) };
-    let each = [units.pair.base, units.pair.quote].map(|it| details(cx, it, which.clone()));
-    let mut found = Vec::new();
-    for detail in try_join_all(each).await?.into_iter().flat_map(|it| it.value) {
-        found.extend(show_open(cx, detail).await?.into_iter().filter(|it| it.market == units.name));
-    }
-    match &found[..] {
-        [ask, bid] => Err(Error::TwoOrders { ask: parse(&ask.id)?, bid: parse(&bid.id)? }.into()),
-        _ => Ok(found.pop()),
-    }
+/// One asset's orders in a market, newest first.
+struct Half {
+    found: Vec<Order>,
+    walk: Walk,
+    cut: Option<Unserved>,
 }
 
-/// An order stays open for longer than its history is kept.
-pub async fn fetch_order(cx: &Context, ById { id }: ById) -> Result<Order> {
-    let id = parse(&id)?;
-    let found = match lives::find(cx, id).await {
-        Ok(Some(mut life)) => life.orders(cx, id.group, id).await?.into_iter().next(),
-        Ok(None) => None,
-        Err(failure) if matches!(failure.code, Code::NotKept | Code::HistoryAway) => {
-            Some(open_by_id(cx, id).await?.ok_or(failure)?)
-        }
-        Err(failure) => return Err(failure),
-    };
-    let why = "this account has placed no such order so far; `resolve` says whether it still can";
-    found.ok_or_else(|| Code::NotFound.because(why))
-}
-
-/// One asset's orders in a market, newest first, and the time before which its history is not served.
 async fn placed_in(
     cx: &Context,
     (asset, units): (GroupId, &Units),
     (since, most): (Millis, usize),
-    is_wanted: &(impl Fn(&Order) -> bool + Sync),
-) -> Result<(Vec<Order>, Walk, bool)> {
-    let (mut walk, mut found) = (Walk::new(asset, None), Vec::new());
-    while found.len() < most {
-        let (id, mut life) = match walk.next(cx, since).await {
-            Ok(Some(next)) => next,
+    only_ended: bool,
+) -> Result<Half> {
+    let (mut walk, mut found, mut cut) = (Walk::new(asset, None), Vec::<Order>::new(), None);
+    while found.len() < most && cut.is_none() {
+        match walk.next(cx, since).await {
+            Ok(Some((_, life)))
+                if life.market().is_some_and(|it| !cx.is_named(it, &units.name)) => {}
+            Ok(Some((id, mut life))) => match life.orders(cx, asset, id).await {
+                Err(failure) if failure.code == Code::NotKept => {
+                    cut = Some(Unserved::NoSuchHistory)
+                }
+                orders => {
+                    let is_wanted = |it: &Order| {
+                        it.market == units.name && !(only_ended && it.status.is_open())
+                    };
+                    found.extend(orders?.into_iter().rev().filter(is_wanted));
+                }
+            },
             Ok(None) => break,
-            Err(Error::Unserved(why)) if why.ends_history() => return Ok((found, walk, true)),
+            Err(Error::Unserved(why)) if why.ends_history() => cut = Some(why),
             Err(error) => return Err(error.into()),
-        };
-        if life.market().is_none_or(|it| cx.genesis.market_name(it).as_ref() == Some(&units.name)) {
-            let orders = match life.orders(cx, asset, id).await {
-                Err(failure) if failure.code == Code::NotKept => return Ok((found, walk, true)),
-                orders => orders?,
-            };
-            found.extend(
-                orders.into_iter().rev().filter(|it| it.market == units.name && is_wanted(it)),
-            );
         }
     }
-    Ok((found, walk, false))
-}
-
-async fn placed(
-    cx: &Context,
-    market: &str,
-    since: Option<Millis>,
-    limit: usize,
-    is_wanted: impl Fn(&Order) -> bool + Sync,
-) -> Result<Orders> {
-    let (units, account) = (cx.market(market, None).await?, cx.account()?);
-    let (assets, mut passed) = ([units.pair.base, units.pair.quote], Millis::MAX);
-    if since.is_some() {
-        // The next page may start at this one's last time, so both groups must have passed that.
-        for (_, read) in cx.client.balances(&assets, account).await {
-            passed = passed.min(read?.proof.header().time);
-        }
+    for order in found.iter_mut().filter(|it| it.status.is_open()) {
+        order.in_doubt = texts(&walk.in_doubt);
     }
-    let span = since.map_or((0, limit), |since| (since, usize::MAX));
-    let sides =
-        try_join_all(assets.map(|it| placed_in(cx, (it, &units), span, &is_wanted))).await?;
-    let whole_from = sides.iter().filter(|it| it.2).map(|it| it.1.reached).max();
-    let in_doubt = BTreeSet::from_iter(sides.iter().flat_map(|it| it.1.in_doubt.clone()));
-    let mut orders = Vec::from_iter(sides.into_iter().flat_map(|it| it.0.into_iter().rev()));
-    orders.retain(|it| it.placed_at <= passed);
-    orders.sort_by_key(|it| it.placed_at);
-    match since {
-        Some(_) => orders.truncate(limit),
-        None => drop(orders.drain(..orders.len().saturating_sub(limit))),
-    }
-    let is_whole = |from| since.is_none() && orders.len() == limit && orders[0].placed_at > from;
-    Ok(Orders {
-        is_pruned: whole_from.is_some_and(|from| !is_whole(from)),
-        orders,
-        in_doubt: texts(in_doubt),
-    })
-}
-
-pub async fn fetch_orders(cx: &Context, query: OrderQuery) -> Result<Orders> {
-    let is_wanted = |it: &Order| {
-        query.ended != Some(true) || !matches!(it.status, Status::Resting | Status::Pending)
-    };
-    placed(cx, &query.market, query.since, page_size(query.limit)? as usize, is_wanted).await
-}
-
-pub async fn fetch_order_by_client_id(cx: &Context, named: ByClientId) -> Result<Order> {
-    if let Some(open) = fetch_open_order(cx, named.clone()).await? {
-        return Ok(open);
-    }
-    let name = parse::<types::ClientId>(&named.client_id)?.to_string();
-    let mut page =
-        placed(cx, &named.market, None, 1, |it| it.client_id.as_ref() == Some(&name)).await?;
-    page.orders.pop().ok_or_else(|| match page.is_pruned {
-        true => Code::NotKept.because("no order in the history that is kept has this client id"),
-        false => Code::NotFound.because(
-            "no order has been placed under this client id so far; a try may be on its way",
-        ),
-    })
-}
-
-/// Follows the orders that give one asset.
-struct Following {
-    cx: Context,
-    lives: Lives,
-    /// The height up to which a read has shown each order that was open at the start.
-    read_at: HashMap<ActionId, Height>,
-    commits: Stream<AccountCommit>,
-}
-
-impl Following {
-    async fn start(cx: &Context, asset: GroupId) -> Result<Following> {
-        let commits = commits(cx, asset, None).await?;
-        let (mut lives, mut read_at) = (Lives::new(asset), HashMap::new());
+    // An order stays open for longer than its receipt is kept.
+    if cut.is_some() && !only_ended {
+        let listed = BTreeSet::from_iter(found.iter().map(|it| it.id.clone()));
         for page in open_in(cx, asset).await? {
-            read_at.extend(page.value.iter().map(|it| (it.open.id, page.proof.header().height)));
-            lives.all.extend(page.value.into_iter().map(|it| (it.open.id, it.into())));
-        }
-        Ok(Following { cx: cx.clone(), lives, read_at, commits })
-    }
-
-    async fn next(&mut self) -> Result<Vec<Order>> {
-        let (cx, asset) = (&self.cx, self.lives.asset());
-        let mut commit = self.commits.next().await.ok_or(Error::Closed)??;
-        let (height, touched) =
-            (commit.proven.header().height, lives::touched(&cx.genesis, &commit));
-        // A stream's commit has no requests, and only they show a new order's terms.
-        if !commit.has_requests() && touched.iter().any(|id| !self.lives.all.contains_key(id)) {
-            let page = cx.client.history(asset, cx.account()?, Some(height), 1).await?;
-            commit = page.commits.into_iter().next().ok_or(Error::Nonsense)?;
-        }
-        self.lives.note(&cx.genesis, &commit, true, |id| {
-            self.read_at.get(&id).is_some_and(|it| height <= *it)
-        });
-        let mut changed = Vec::new();
-        for id in touched {
-            let Some(mut life) = self.lives.all.remove(&id).filter(|it| !it.is_only_a_release())
-            else {
-                continue;
-            };
-            if !life.has_start() {
-                let Some(whole) = lives::find_from(cx, (asset, Some(height)), id).await? else {
-                    continue;
-                };
-                life = whole;
-            }
-            let orders = life.orders(cx, asset, id).await?;
-            if orders.is_empty()
-                || orders.iter().any(|it| matches!(it.status, Status::Resting | Status::Pending))
+            for detail in page
+                .value
+                .iter()
+                .rev()
+                .filter(|it| (since..=walk.reached).contains(&it.placed_at))
+                .cloned()
             {
-                self.lives.all.insert(id, life);
-            } else {
-                self.read_at.remove(&id);
+                let orders = show_open(cx, detail, Some(&page)).await?.into_iter();
+                found.extend(
+                    orders.filter(|it| it.market == units.name && !listed.contains(&it.id)),
+                );
             }
-            changed.extend(orders);
         }
-        Ok(changed)
     }
+    Ok(Half { found, walk, cut })
 }
 
-pub async fn watch_orders(
+/// The last orders go back only as far as both sides are kept, but for those that are still open.
+async fn keep_whole_part(
     cx: &Context,
-    OrderWatch { market }: OrderWatch,
-) -> Result<Stream<Order>> {
-    let (assets, name) = match market {
-        Some(name) => cx
-            .market(&name, None)
-            .await
-            .map(|it| (vec![it.pair.base, it.pair.quote], Some(it.name.clone())))?,
-        None => (readable(cx).await?, None),
+    orders: &mut Vec<Order>,
+    asset: GroupId,
+    walk: &Walk,
+) -> Result<()> {
+    let mut times = Vec::from_iter(
+        orders
+            .iter()
+            .filter(|it| !it.status.is_open() && it.placed_at < walk.reached)
+            .map(|it| it.placed_at),
+    );
+    // The first of these that a kept commit of that side precedes.
+    let mut whole_from = walk.reached;
+    while !times.is_empty() {
+        let later = times.split_off(times.len() / 2);
+        match cx.client.is_before(asset, walk.next_height(), later[0]).await? {
+            true => whole_from = later[0],
+            false => times = later[1..].into(),
+        }
+    }
+    orders.retain(|it| it.placed_at >= whole_from || it.status.is_open());
+    Ok(())
+}
+
+/// The next page may start after this one's last time, so both groups must have passed that. If one has
+/// not, this waits for it, since the page must also have every order from before the call.
+pub async fn fetch_orders(cx: &Context, query: OrderQuery) -> Result<Orders> {
+    let (units, account) = (cx.market(&query.market, None).await?, cx.account()?);
+    let (since, limit) = (query.since, page_size(query.limit)? as usize);
+    let (assets, deadline) =
+        ([units.pair.base, units.pair.quote], rt::Instant::now() + cx.client.read_timeout());
+    let (mut began, mut passed) = (None, Millis::MAX);
+    let (mut orders, halves) = loop {
+        if since.is_some() {
+            let reads = cx.client.balances(&assets, account).await.into_iter();
+            let times =
+                reads.map(|it| Ok(it.1?.proof.header().time)).collect::<Result<Vec<_>>>()?;
+            began = began.or(times.iter().max().copied());
+            passed = times.into_iter().min().unwrap_or(0).saturating_sub(1);
+        }
+        let span = since.map_or((0, limit), |since| (since, usize::MAX));
+        let each = assets.map(|it| placed_in(cx, (it, &units), span, query.ended == Some(true)));
+        let mut halves = try_join_all(each).await?;
+        let mut orders = Vec::from_iter(halves.iter_mut().flat_map(|it| it.found.drain(..).rev()));
+        orders.sort_by_key(|it| it.placed_at);
+        match (since, orders.get(limit - 1).map(|it| it.placed_at)) {
+            (Some(_), last) => orders.retain(|it| last.is_none_or(|last| it.placed_at <= last)),
+            (None, _) => drop(orders.drain(..orders.len().saturating_sub(limit))),
+        }
+        let owed = orders.iter().map(|it| it.placed_at).rfind(|it| Some(*it) <= began).unwrap_or(0);
+        let behind = Duration::from_millis(owed.saturating_sub(passed));
+        if behind.is_zero() {
+            break (orders, halves);
+        } else if rt::Instant::now() + behind > deadline {
+            let why = format!("a group of {} is {behind:?} behind the other's time", units.name);
+            return Err(Code::Unavailable.because(why));
+        }
+        rt::sleep(behind).await;
     };
-    let each = try_join_all(assets.into_iter().map(|asset| Following::start(cx, asset))).await?;
-    let each = each
-        .into_iter()
-        .map(|it| stream::unfold(it, |mut it| async { Some((it.next().await, it)) }).boxed());
-    let orders = stream::select_all(each).flat_map(move |changed| {
-        let is_wanted = |it: &Order| name.as_ref().is_none_or(|name| it.market == *name);
-        stream::iter(changed.map_or_else(
-            |it| vec![Err(it)],
-            |all| all.into_iter().filter(is_wanted).map(Ok).collect(),
-        ))
-    });
-    Ok(orders.boxed())
+    orders.retain(|it| it.placed_at <= passed);
+    for (asset, half) in assets.into_iter().zip(&halves) {
+        if since.is_none() && half.cut == Some(Unserved::NoSuchHistory) {
+            keep_whole_part(cx, &mut orders, asset, &half.walk).await?;
+        }
+    }
+    let is_cut = |why| halves.iter().any(|it| it.cut == Some(why));
+    Ok(Orders {
+        orders,
+        is_pruned: is_cut(Unserved::NoSuchHistory),
+        is_away: is_cut(Unserved::Away),
+        left_out: Vec::new(),
+        in_doubt: texts(BTreeSet::from_iter(halves.iter().flat_map(|it| &it.walk.in_doubt))),
+    })
 }

@@ -1,7 +1,7 @@
 //! New orders: from their terms to an action, what they would cost, and their answers.
 
 use crate::answers::{Answer, Outcome, Placed};
-use crate::context::{Context, lock, parse, parse_some};
+use crate::context::{Context, lock, parse_some};
 use crate::failure::{Code, Failure, Result, bad};
 use crate::orders::Receipt;
 use crate::shapes::Side;
@@ -15,6 +15,8 @@ use std::sync::Arc;
 
 /// The expiry of an order that only asks what holds its client id. Its refusal leaves that free.
 const LONG_EXPIRED: Option<Millis> = Some(1);
+
+const SLOW: std::time::Duration = std::time::Duration::from_secs(2);
 
 words! {
     pub enum TimeInForce { Gtc, Ioc, Fok, PostOnly }
@@ -41,6 +43,8 @@ given! {
         pub price: Option<String>,
         /// A fraction of the best price; by default, 0.01.
         pub slippage: Option<f64>,
+        /// The price that `slippage` counts from, in place of the best.
+        pub near: Option<String>,
         /// By default `gtc`, or for a market order `ioc`.
         pub time_in_force: Option<TimeInForce>,
         /// When what remains is released, in milliseconds since 1970.
@@ -54,6 +58,13 @@ given! {
         pub quote: Option<bool>,
         /// Also hides your key from brokers.
         pub seal: Option<bool>,
+        /// An order to cancel in the same step. Unlike `editOrder`, this keeps none of its terms.
+        pub replaces: Option<String>,
+        /// With that, as in `editOrder`.
+        pub full_size: Option<bool>,
+        pub inherits: Option<String>,
+        /// Has a market order that meets an empty book refused, which leaves its client id free.
+        pub needs_offers: Option<bool>,
     }
 
     pub struct NewOrders {
@@ -103,9 +114,40 @@ shown! {
     }
 }
 
+impl From<TimeInForce> for types::TimeInForce {
+    fn from(tif: TimeInForce) -> Self {
+        match tif {
+            TimeInForce::Gtc => Self::Gtc,
+            TimeInForce::Ioc => Self::Ioc,
+            TimeInForce::Fok => Self::Fok,
+            TimeInForce::PostOnly => Self::PostOnly,
+        }
+    }
+}
+
+impl From<types::Fee> for Fee {
+    fn from(fee: types::Fee) -> Fee {
+        Fee { to: fee.to.checksummed(), ppm: fee.ppm }
+    }
+}
+
+/// An order's time in force, expiry and fee.
+pub fn options_of(action: &Action) -> (Option<TimeInForce>, Option<Millis>, Option<Fee>) {
+    use TimeInForce::*;
+    match action {
+        Action::Place(order) => {
+            let tif = [Gtc, Ioc, Fok, PostOnly].into_iter().find(|it| order.tif == (*it).into());
+            (tif, order.expires_at, order.fee.map(Fee::from))
+        }
+        Action::Take { fee, .. } => (Some(Ioc), None, fee.map(Fee::from)),
+        Action::Sweep { fee, .. } => (Some(Fok), None, fee.map(Fee::from)),
+        _ => (None, None, None),
+    }
+}
+
 pub fn fee_of(fee: &Option<Fee>) -> Result<Option<types::Fee>> {
     let read = |&Fee { ref to, ppm }| match ppm <= limits::MAX_FEE_PPM {
-        true => Ok(types::Fee { to: parse(to)?, ppm }),
+        true => Ok(types::Fee { to: crate::trading::payee(to)?, ppm }),
         false => Err(bad(format!("a fee is at most {} ppm", limits::MAX_FEE_PPM))),
     };
     fee.as_ref().map(read).transpose()
@@ -130,14 +172,28 @@ impl NewOrder {
     fn options(&self) -> Result<Options> {
         let (quote, seal) = (self.quote == Some(true), self.seal == Some(true));
         let (client_id, first_tried) = (parse_some(&self.client_id)?, self.first_tried);
-        Ok(Options { client_id, first_tried, quote, seal, ..Options::default() })
+        let (inherits, full_size) = (parse_some(&self.inherits)?, self.full_size == Some(true));
+        if first_tried.is_some() && client_id.is_none() {
+            return Err(bad("the time of a first try dates a client id, so it needs one"));
+        } else if inherits.is_some() && self.replaces.is_none() {
+            return Err(bad("only a replacement inherits a client id"));
+        }
+        Ok(Options {
+            client_id,
+            first_tried,
+            quote,
+            seal,
+            inherits,
+            full_size,
+            ..Options::default()
+        })
     }
 
     /// A market order needs the `best` price that faces it.
     fn order(&self, units: &Units, best: Option<Level>) -> Result<Order> {
         let (side, fee) = (self.side.into(), fee_of(&self.fee)?);
         let limit = match (&self.price, &self.amount, &self.cost) {
-            (Some(_), ..) if self.slippage.is_some() => {
+            (Some(_), ..) if self.slippage.is_some() || self.near.is_some() => {
                 return Err(bad("give a price or a slippage, not both"));
             }
             (Some(price), Some(amount), None) => units.limit(self.side, amount, price)?,
@@ -161,7 +217,13 @@ impl NewOrder {
             (Some(TimeInForce::PostOnly), true) => types::TimeInForce::PostOnly,
             (Some(_), false) => return Err(bad("a market order is ioc or fok")),
         };
-        Ok(Order { limit, tif, expires_at: self.expires_at, replaces: None, fee })
+        Ok(Order {
+            limit,
+            tif,
+            expires_at: self.expires_at,
+            replaces: parse_some(&self.replaces)?,
+            fee,
+        })
     }
 
     pub async fn action(&self, cx: &Context) -> Result<(Action, Options)> {
@@ -181,6 +243,17 @@ impl NewOrder {
                     {
                         Order { expires_at: LONG_EXPIRED, ..unpriced }
                     }
+                    // A first try may have fitted the steps of an earlier market of that name.
+                    (Err(failure), _) if failure.code == Code::BadRequest => {
+                        let has_had_others = cx.known_namesakes(&units.name)?.len() > 1;
+                        if let Some(client_id) =
+                            self.options()?.client_id.filter(|_| has_had_others)
+                        {
+                            crate::names::unless_held(cx, client_id, (units.id, self.side.into()))
+                                .await?;
+                        }
+                        return Err(failure);
+                    }
                     (priced, _) => priced?,
                 }
             }
@@ -190,11 +263,18 @@ impl NewOrder {
     }
 
     async fn priced(&self, cx: &Context, units: &Units) -> Result<Order> {
-        let best = match self.price {
-            Some(_) => None,
-            None => cx.facing(units, self.side, 1).await?.first().copied(),
+        let best = match (&self.price, &self.near) {
+            (Some(_), _) => None,
+            (None, Some(near)) => Some(Level { price: units.price.parse(near)?, lots: 0 }),
+            (None, None) => cx.facing(units, self.side, 1).await?.first().copied(),
         };
-        self.order(units, best)
+        let mut order = self.order(units, best)?;
+        // Its own first try may have emptied the book, or be on its way. So the group gets an order that
+        // it must refuse. One that has expired would not bar that try (O9).
+        if self.price.is_none() && best.is_none() && self.needs_offers == Some(true) {
+            order.limit.price = 0;
+        }
+        Ok(order)
     }
 
     fn may_only_ask(&self) -> bool {
@@ -209,15 +289,41 @@ impl NewOrder {
             Err(Error::Refused { reason: Reason::Expired, answer, .. }) if has_only_asked => {
                 Err(Code::Refused.because(Unpriced::TooLittle).about(answer.id, false))
             }
+            Err(Error::Refused { reason: Reason::ZeroAmount, answer })
+                if self.price.is_none() && signed.limit.price == 0 =>
+            {
+                Ok(Err(Error::Refused { reason: Reason::NotEnoughOffered, answer }))
+            }
             Err(error @ Error::ClientIdUsed { .. }) if self.price.is_none() => {
                 let units = cx.units(signed.limit.market)?;
                 let cost = self.cost.as_ref().map(|it| units.quote.parse(it)).transpose()?;
-                let again = Order { expires_at: self.expires_at, ..signed.clone() };
-                let is_same =
-                    |it: &Order| pricing::is_same_market_order(it, &again, units.pair, cost);
+                // The first try may have been in an earlier market of this name.
+                let is_same = |first: &Order| {
+                    let its = cx.units(first.limit.market).ok().filter(|it| it.name == units.name);
+                    its.is_some_and(|its| {
+                        let again = self.order(&its, None);
+                        again.is_ok_and(|it| {
+                            pricing::is_same_market_order(first, &it, its.pair, cost)
+                        })
+                    })
+                };
                 Ok(Self::unless_repeat(cx, error, is_same).await)
             }
             result => Ok(result),
+        }
+    }
+
+    /// The answer to a try that was sent with others. Where one by itself would go on, so does this.
+    pub async fn finish(&self, cx: &Context, signed: &Action, result: Told) -> Result<Answer> {
+        let goes_on = match (&result, signed.limits().next()) {
+            (Err(Error::Refused { reason: Reason::MarketDelisted, .. }), Some(limit)) => {
+                cx.successor(&self.market, &*cx.units(limit.market)?).await.is_some()
+            }
+            (result, _) => matches!(result, Err(Error::MayHaveRun(_))),
+        };
+        match goes_on {
+            true => Ok(Answer::Placed(Box::pin(place(cx, self)).await?.into())),
+            false => cx.show(self.judge(cx, signed, result).await?).await,
         }
     }
 
@@ -260,10 +366,19 @@ pub async fn unless_market_order(cx: &Context, error: Error) -> Failure {
 }
 
 pub async fn create_order(cx: &Context, new: NewOrder) -> Result<Placed> {
+    place(&cx.in_turn(&new.client_id).await?, &new).await
+}
+
+async fn place(cx: &Context, new: &NewOrder) -> Result<Placed> {
     loop {
+        let began = harbourline_client::rt::Instant::now();
         let (action, options) = new.action(cx).await?;
         let market = action.limits().next().map(|it| it.market);
-        let result = cx.client.act(cx.trader()?, action.clone(), options).await;
+        // A look-up that has waited for a group in vain counts against the wait for that group.
+        let left = cx.client.read_timeout().saturating_sub(began.elapsed());
+        let hasty = (began.elapsed() > SLOW).then(|| cx.client.explaining_after(left.max(SLOW)));
+        let result =
+            hasty.as_ref().unwrap_or(&cx.client).act(cx.trader()?, action.clone(), options).await;
         let result = new.judge(cx, &action, result).await?;
         let may_have_moved = match &result {
             Err(Error::Refused { reason, .. }) => *reason == Reason::MarketDelisted,
@@ -283,11 +398,14 @@ pub async fn create_order(cx: &Context, new: NewOrder) -> Result<Placed> {
 }
 
 pub async fn create_orders(cx: &Context, NewOrders { orders }: NewOrders) -> Result<Vec<Outcome>> {
+    let cx = &cx.in_turn(&None).await?;
+    orders.iter().try_for_each(|it| cx.note_name(&it.client_id))?;
     let actions = try_join_all(orders.iter().map(|it| it.action(cx))).await?;
     crate::trading::send_all(cx, actions, orders.iter().map(Some).collect()).await
 }
 
 pub async fn start_order(cx: &Context, new: NewOrder) -> Result<Stream<Progress>> {
+    let cx = &cx.in_turn(&new.client_id).await?;
     let (action, trader) = (new.action(cx).await?, cx.trader()?.clone());
     let signed = action.0.clone();
     let sent = cx.client.send(&trader, vec![action]).await?.pop().ok_or(Error::Closed)??;
@@ -298,8 +416,7 @@ pub async fn start_order(cx: &Context, new: NewOrder) -> Result<Stream<Progress>
             .and_then(|it| cx.receipt(&it).ok())
             .map(|receipt| Ok(Progress::Saved { receipt }));
         let answered = async move {
-            let result = new.judge(&cx, &signed, sent.answer().await).await?;
-            match cx.show(result).await? {
+            match new.finish(&cx, &signed, sent.answer().await).await? {
                 Answer::Placed(order) => Ok(Progress::Answered { order }),
                 _ => Err(Error::Nonsense.into()),
             }

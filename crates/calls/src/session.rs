@@ -3,20 +3,21 @@
 //! | From the host | From here |
 //! |---|---|
 //! | | `{calls, streams}` with their names, first of all |
-//! | `{"call": {id, name, params, key, account, timeoutMs}}` | `{id, result, settled}` or `{id, error, settled}` |
+//! | `{"call": {id, name, params, key, account, timeoutMs, ...}}` | `{id, result, settled}` or `{id, error, settled}` |
 //! | `{"next": id}`, once a stream's call has its result | `{id, result}`, `{id, done}` or `{id, error}` |
-//! | `{"stop": id}` | |
+//! | `{"stop": id}` | For a call or stream, its error. What it has not signed by then, it never will. |
 //! | `{"signed": {id, signature}}` | It answers `{sign: id, key, message, actions}`. |
+//! | | `{network}`, before an answer that may rest on news of assets or markets |
 //!
 //! `settled` has the ids of the actions that were signed for a call and whose outcomes it has now told.
 
 use crate::answers::Intent;
-use crate::context::{Context, Shared};
+use crate::context::{Context, Manner, Shared};
 use crate::failure::{Code, Failure};
 use crate::table::{self, Reply};
 use futures_util::{FutureExt, StreamExt};
 use harbourline_client::{Client, Signer, Signing, ToSign, Trader, rt};
-use harbourline_types::{Account, PublicKey, Signature};
+use harbourline_types::{Account, GroupId, Height, PublicKey, SecretKey, Signature};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -45,6 +46,21 @@ struct Call {
     /// The account that it acts for, if not its own.
     account: Option<String>,
     timeout_ms: Option<f64>,
+    /// Ends its reads, and its wait for a group that is out of reach, sooner than that.
+    explain_after_ms: Option<f64>,
+    /// From `takeTurn`.
+    turn: Option<u64>,
+    /// Has a stream begin so long before the call.
+    ago_ms: Option<f64>,
+    /// The client's `heights` at that moment. A time alone errs early, by a read's delay.
+    #[serde(default)]
+    heights: Vec<(GroupId, Height)>,
+    /// Seals every action, and hides its key.
+    #[serde(default)]
+    seals: bool,
+    /// Has an order's answer wait for its `placedAt`, which may take a read.
+    #[serde(default)]
+    dates_orders: bool,
 }
 
 /// One host's client. Dropping it ends every call and stream.
@@ -52,8 +68,10 @@ pub struct Session {
     client: Client,
     shared: Arc<Shared>,
     host: Arc<Host>,
-    tasks: rt::JoinSet<()>,
-    /// Each open stream is pulled through one of these, and ends when that is dropped.
+    tasks: rt::JoinSet<u64>,
+    /// A key that the host has handed over, and what signs with it for each account.
+    held: Option<(SecretKey, HashMap<Account, Trader>)>,
+    /// Each call and stream ends when its sender is dropped. A stream is pulled through that.
     pulls: HashMap<u64, mpsc::UnboundedSender<()>>,
 }
 
@@ -67,6 +85,12 @@ struct Host {
 impl Host {
     fn tell(&self, message: Value) {
         drop(self.out.send(message.to_string()));
+    }
+
+    fn tell_news(&self, context: &Context) {
+        if context.take_news() {
+            self.tell(json!({ "network": crate::markets::network(context, Vec::new()) }));
+        }
     }
 
     fn signings(&self) -> MutexGuard<'_, HashMap<u64, oneshot::Sender<Signature>>> {
@@ -102,14 +126,28 @@ impl Session {
         host.tell(json!({ "calls": table::CALLS, "streams": table::STREAMS }));
         let shared = Arc::new(Shared::new(client.genesis().clone()));
         (
-            Session { client, shared, host, tasks: rt::JoinSet::new(), pulls: HashMap::new() },
+            Session {
+                client,
+                shared,
+                host,
+                tasks: rt::JoinSet::new(),
+                held: None,
+                pulls: HashMap::new(),
+            },
             messages,
         )
     }
 
+    /// Signs with `key` here, and never asks the host for that.
+    pub fn hold(&mut self, key: SecretKey) {
+        self.held = Some((key, HashMap::new()));
+    }
+
     /// Takes a message from the host. It fails only if that has none of the forms above.
     pub fn hear(&mut self, message: &str) -> serde_json::Result<()> {
-        while self.tasks.join_next().now_or_never().flatten().is_some() {}
+        while let Some(ended) = self.tasks.join_next().now_or_never().flatten() {
+            ended.into_iter().for_each(|id| drop(self.pulls.remove(&id)));
+        }
         match serde_json::from_str(message)? {
             Message::Call(call) => self.start(call),
             Message::Next(id) => _ = self.pulls.get(&id).map(|pull| pull.send(())),
@@ -124,18 +162,34 @@ impl Session {
         Ok(())
     }
 
-    fn context(&self, call: &Call) -> Result<Context, Failure> {
+    fn context(&mut self, call: &Call) -> Result<Context, Failure> {
         let key = call.key.as_deref().map(crate::context::parse::<PublicKey>).transpose()?;
         let account = call.account.as_deref().map(crate::context::parse::<Account>).transpose()?;
         let trader = key.map(|key| {
+            if let Some((secret, traders)) = self.held.as_mut().filter(|it| it.0.public() == key) {
+                let owner = account.unwrap_or(key);
+                let new = || Trader::delegated(SecretKey::from_seed(secret.seed()), owner);
+                return traders.entry(owner).or_insert_with(new).clone();
+            }
             let signer = HostKey { host: self.host.clone(), shared: self.shared.clone(), key };
             Trader::with_signer(Arc::new(signer), key, account.unwrap_or(key))
         });
-        let client = match call.timeout_ms {
-            Some(ms) => self.client.with_timeout(Duration::from_millis(ms as u64)),
-            None => self.client.clone(),
-        };
-        Ok(Context::new(client, self.shared.clone(), trader, account.or(key)))
+        let span = |ms: f64| Duration::from_millis(ms as u64);
+        let mut client = self.client.clone();
+        if let Some(ms) = call.timeout_ms {
+            client = client.with_timeout(span(ms));
+        }
+        if let Some(ms) = call.explain_after_ms {
+            client = client.explaining_after(span(ms));
+        }
+        if let Some(turn) = call.turn {
+            client = client.at_turn(turn);
+        }
+        let client = if call.seals { client.sealing() } else { client };
+        let (has_turn, ago) = (call.turn.is_some(), call.ago_ms.map(span).unwrap_or_default());
+        let (dates_orders, heights) = (call.dates_orders, call.heights.clone());
+        let manner = Manner { has_turn, dates_orders, ago, heights };
+        Ok(Context::new(client, self.shared.clone(), trader, account.or(key), manner))
     }
 
     fn start(&mut self, call: Call) {
@@ -144,24 +198,38 @@ impl Session {
             Ok(context) => context,
             Err(error) => return host.tell(json!({ "id": id, "error": error })),
         };
-        let (pull, pulls) = mpsc::unbounded_channel();
-        if table::STREAMS.contains(&&*call.name) {
-            self.pulls.insert(id, pull);
-        }
+        let (pull, mut pulls) = mpsc::unbounded_channel();
+        self.pulls.insert(id, pull);
         self.tasks.spawn(async move {
-            match table::run(&context, &call.name, call.params).await {
+            let reply = tokio::select! {
+                biased;
+                reply = table::run(&context, &call.name, call.params) => reply,
+                _ = pulls.recv() => Err(stopped(&context).await),
+            };
+            host.tell_news(&context);
+            match reply {
                 Ok(Reply::Value(result)) => {
-                    host.tell(json!({ "id": id, "result": result, "settled": context.settled() }));
+                    let settled = json!(context.settled());
+                    _ = host
+                        .out
+                        .send(format!(r#"{{"id":{id},"result":{result},"settled":{settled}}}"#));
                 }
                 Ok(Reply::Stream(stream)) => serve((&host, &context, id), stream, pulls).await,
-                Err(error) => host.tell(failed(&context, id, error)),
+                Err(error) => host.tell(failed(&context, id, error).await),
             }
+            id
         });
     }
 }
 
-fn failed(context: &Context, id: u64, mut error: Failure) -> Value {
-    context.weigh(&mut error);
+async fn stopped(context: &Context) -> Failure {
+    // The client may still have had an action of this call to sign.
+    _ = context.client.heights().await;
+    Code::Closed.because("the call was stopped, or its client closed")
+}
+
+async fn failed(context: &Context, id: u64, mut error: Failure) -> Value {
+    context.weigh(&mut error).await;
     json!({ "id": id, "error": error, "settled": context.settled() })
 }
 
@@ -176,16 +244,19 @@ async fn serve(
             item = stream.next() => item,
             pull = pulls.recv() => {
                 let early = || Err(Code::BadRequest.because("a stream gives one item at a time"));
-                let Some(()) = pull else { return };
+                let Some(()) = pull else { break };
                 Some(early())
             }
         };
+        host.tell_news(context);
         match item {
             Some(Ok(result)) => host.tell(json!({ "id": id, "result": result })),
-            Some(Err(error)) => return host.tell(failed(context, id, error)),
+            Some(Err(error)) => return host.tell(failed(context, id, error).await),
             None => {
                 return host.tell(json!({ "id": id, "done": true, "settled": context.settled() }));
             }
         }
     }
+    drop(stream);
+    host.tell(failed(context, id, stopped(context).await).await);
 }

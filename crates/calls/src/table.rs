@@ -2,14 +2,19 @@
 
 use crate::account::{self, *};
 use crate::answers::*;
+use crate::candles::{self, *};
 use crate::context::Context;
+use crate::edits::{self, *};
 use crate::failure::{Result, bad};
 use crate::files::{self, *};
 use crate::keys::{self, *};
 use crate::markets::{self, *};
+use crate::names::{self, *};
+use crate::order_watch::{self, *};
 use crate::orders::{self, *};
 use crate::placing::{self, *};
 use crate::shapes::*;
+use crate::tape::{self, *};
 use crate::trading::{self, *};
 use futures_util::{FutureExt, StreamExt, stream::BoxStream};
 use serde_json::{Value, json};
@@ -18,7 +23,8 @@ use serde_json::{Value, json};
 pub type Stream<T> = BoxStream<'static, Result<T>>;
 
 pub enum Reply {
-    Value(Value),
+    /// As JSON.
+    Value(String),
     Stream(Stream<Value>),
 }
 
@@ -38,7 +44,7 @@ macro_rules! table {
             match name {
                 $(stringify!($call) => {
                     let result: $result = $run(cx, read::<$params>(params)?).boxed().await?;
-                    Ok(Reply::Value(json!(result)))
+                    Ok(Reply::Value(serde_json::to_string(&result).map_err(bad)?))
                 })*
                 $(stringify!($stream) => {
                     let stream: Stream<$item> = $open(cx, read::<$given>(params)?).boxed().await?;
@@ -75,14 +81,14 @@ table! {
         /// Points out two offers that cross, and says whether that opened a fill.
         match(Cross) -> bool = trading::match_offers;
         /// Changes an open order's price or size.
-        editOrder(OrderEdit) -> Placed = trading::edit_order;
+        editOrder(OrderEdit) -> Placed = edits::edit_order;
         /// Lowers an open order's size.
-        reduceOrder(Reduction) -> TakenBack = trading::reduce_order;
-        reduceOrderByClientId(ReductionByClientId) -> TakenBack = trading::reduce_by_client_id;
+        reduceOrder(Reduction) -> TakenBack = edits::reduce_order;
+        reduceOrderByClientId(ReductionByClientId) -> TakenBack = names::reduce_by_client_id;
         /// Cancels what remains of an order, or bars one that is on its way.
         cancelOrder(ById) -> TakenBack = trading::cancel_order;
         /// The same, whichever try placed the order. Use it after a timeout.
-        cancelOrderByClientId(ByClientId) -> TakenBack = trading::cancel_by_client_id;
+        cancelOrderByClientId(ByClientId) -> TakenBack = names::cancel_by_client_id;
         cancelOrders(ByIds) -> Vec<Outcome> = trading::cancel_orders;
         /// Once it returns, no order that was signed before it can trade or rest. If it fails, repeat it.
         cancelAllOrders(Stop) -> InEach = trading::cancel_all_orders;
@@ -93,6 +99,9 @@ table! {
         withdraw(Withdrawal) -> Transferred = trading::withdraw;
         /// Waits for the outcome of an order or transfer that was signed earlier. It never sends it again.
         resolve(ById) -> Answer = trading::resolve;
+
+        /// For a host that holds a call back: fixes its place among this client's stops now.
+        takeTurn(Turn) -> u64 = trading::take_turn;
 
         /// Lets another key act for this account.
         grantKey(NewGrant) -> InEach = keys::grant_key;
@@ -113,18 +122,26 @@ table! {
         fetchHealth(InAssets) -> Vec<Health> = markets::fetch_health;
         fetchOrderBook(BookQuery) -> OrderBook = markets::fetch_order_book;
         fetchBestPrice(BestQuery) -> Option<String> = markets::fetch_best_price;
-        fetchTicker(InMarket) -> Ticker = markets::fetch_ticker;
-        fetchOhlcv(CandleQuery) -> Candles = markets::fetch_ohlcv;
-        fetchTrades(TapeQuery) -> Tape = markets::fetch_trades;
-        fetchLastTrade(InMarket) -> Option<PublicTrade> = markets::fetch_last_trade;
+        fetchTicker(TickerQuery) -> Ticker = candles::fetch_ticker;
+        fetchOhlcv(CandleQuery) -> Candles = candles::fetch_ohlcv;
+        fetchTrades(TapeQuery) -> Tape = tape::fetch_trades;
+        fetchLastTrade(InMarket) -> LastTrade = tape::fetch_last_trade;
 
-        /// An order, open or ended. It takes longer the more the account has done since.
-        fetchOrder(ById) -> Order = orders::fetch_order;
-        /// The last order with this client id, open or ended.
-        fetchOrderByClientId(ByClientId) -> Order = orders::fetch_order_by_client_id;
+        /// An order, open or ended. It takes longer the more the account has done since. It waits for one
+        /// that may yet be placed, so `not_found` is final. A retry's id gives its first try's order.
+        fetchOrder(OfOrder) -> Order = names::fetch_order;
+        /// The order with this client id, if it is open or ended in the last day. After `not_found`, no
+        /// order that is on its way under that id can run.
+        fetchOrderByClientId(ByClientId) -> Order = names::fetch_order_by_client_id;
+        /// The id of the action that holds a client id, in the asset that this side gives.
+        fetchHolder(HolderQuery) -> Option<String> = names::fetch_holder;
+        /// An action that this client has signed under a client id, and that has no outcome yet.
+        fetchTryUnderWay(OfClientId) -> Option<String> = names::fetch_try_under_way;
+        /// The order that this one was signed to replace.
+        fetchReplaced(ById) -> Option<String> = names::fetch_replaced;
         fetchOrders(OrderQuery) -> Orders = orders::fetch_orders;
         /// The open order to which this key has given a client id.
-        fetchOpenOrder(ByClientId) -> Option<Order> = orders::fetch_open_order;
+        fetchOpenOrder(ByClientId) -> Option<Order> = names::fetch_open_order;
         fetchOpenOrders(OpenQuery) -> Orders = orders::fetch_open_orders;
         /// `null` for each that is not open.
         fetchOpenOrdersById(ByIds) -> Vec<Option<Order>> = orders::fetch_open_orders_by_id;
@@ -147,25 +164,27 @@ table! {
         prove(ProofQuery) -> Proof = files::prove;
         /// The answer to an order or transfer with its signed request, as a file that anyone can check.
         certificateFile(ById) -> String = files::certificate_file;
+        /// One file with the fills of several certificates. It asks nobody.
+        joinCertificates(FileTexts) -> String = files::join_certificates;
         /// Checks a file against the genesis file and the handovers that are known. It asks nobody.
         verifyCertificate(FileText) -> Proved = files::verify_certificate;
         /// The same, and asks the present members whether its signers spoke for their groups.
-        confirmCertificate(FileText) -> Proved = files::confirm_certificate;
+        confirmCertificate(FileText) -> Confirmed = files::confirm_certificate;
     }
     streams {
         /// Places an order, and gives its id, its receipt and its answer as each comes.
         startOrder(NewOrder) -> Progress = placing::start_order;
         /// The book after each change. A slow reader gets the latest.
         watchOrderBook(BookQuery) -> OrderBook = markets::watch_order_book;
-        /// Each of a market's trades once, in the order of settling.
-        watchTrades(TapeWatch) -> PublicTrade = markets::watch_trades;
+        /// Each of a market's trades once, in the order of settling, and then its successors'.
+        watchTrades(TapeWatch) -> PublicTrade = tape::watch_trades;
         /// Each change to the account in one asset, once and in order.
         watchAccount(AccountWatch) -> Change = account::watch_account;
         /// The balance now, and after each change.
         watchBalance(InAsset) -> Balance = account::watch_balance;
-        watchMyTrades(TradeWatch) -> StreamedTrade = account::watch_my_trades;
+        watchMyTrades(TradeWatch) -> crate::units::Trade = account::watch_my_trades;
         /// Each order whenever it changes.
-        watchOrders(OrderWatch) -> Order = orders::watch_orders;
+        watchOrders(OrderWatch) -> WatchedOrder = order_watch::watch_orders;
     }
 }
 

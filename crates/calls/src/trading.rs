@@ -1,44 +1,19 @@
-//! The other calls that sign: edits, cancels, takes, sweeps, transfers and batches.
+//! The other calls that sign: cancels, takes, sweeps, transfers and batches.
 
 use crate::answers::{Acknowledged, Answer, Outcome, Placed, TakenBack, Transferred};
 use crate::context::{Context, parse, parse_some};
-use crate::failure::{Code, Result, bad};
+use crate::edits::{OrderEdit, Reduction};
+use crate::failure::{Result, bad};
+use crate::names::ByClientId;
 use crate::placing::{Fee, NewOrder, fee_of, unless_market_order};
 use crate::shapes::{ById, Side};
 use futures_util::future::{join_all, try_join_all};
-use harbourline_client::{self as client, Edit, Error, Options, SubmitError};
-use harbourline_types::{Account, Action, ActionId, Millis, NamedOrder, Reason, SweepLeg};
+use harbourline_client::{self as client, Error, Options, SubmitError};
+use harbourline_types::{Account, Action, Millis, SweepLeg};
 
 given! {
-    /// The order goes to the back of its price, under a new id. What is not given stays.
-    pub struct OrderEdit {
-        pub id: String,
-        pub price: Option<String>,
-        /// The total size, which counts what has filled.
-        pub amount: Option<String>,
-        /// Makes the edit safe to repeat.
-        pub client_id: Option<String>,
-        /// The old order's client id, which then means the new one.
-        pub inherits: Option<String>,
-        pub quote: Option<bool>,
-    }
-
-    /// The order keeps its id and its place.
-    pub struct Reduction {
-        pub id: String,
-        /// The new size, which includes what has filled.
-        pub amount: String,
-    }
-
-    pub struct ByClientId {
-        pub client_id: String,
-        pub market: String,
-    }
-
-    pub struct ReductionByClientId {
-        pub client_id: String,
-        pub market: String,
-        pub amount: String,
+    pub struct Turn {
+        pub is_stop: bool,
     }
 
     pub struct ByIds {
@@ -92,6 +67,8 @@ given! {
         pub memo: Option<String>,
         /// Makes the call safe to repeat, for good.
         pub client_id: Option<String>,
+        /// When you first tried it.
+        pub first_tried: Option<Millis>,
     }
 
     pub struct Withdrawal {
@@ -134,7 +111,7 @@ shown! {
     }
 }
 
-type Signable = (Action, Options);
+pub type Signable = (Action, Options);
 
 fn named(client_id: &Option<String>) -> Result<Options> {
     Ok(Options { client_id: parse_some(client_id)?, ..Options::default() })
@@ -144,121 +121,45 @@ async fn act<T: crate::answers::Kind>(cx: &Context, (action, options): Signable)
     cx.show(cx.client.act(cx.trader()?, action, options).await).await
 }
 
-impl OrderEdit {
-    async fn action(&self, cx: &Context) -> Result<Signable> {
-        if self.price.is_none() && self.amount.is_none() {
-            return Err(bad("an edit needs a price or an amount"));
-        }
-        let (id, options) = (parse(&self.id)?, named(&self.client_id)?);
-        let same = match cx.client.order_once_placed(cx.account()?, id).await? {
-            Some(open) => Edit::default().of(&open),
-            None if self.client_id.is_none() => return Err(Error::NotOpen(id).into()),
-            // A first try may have ended it, and its repeat must be signed as that was.
-            None => {
-                let old = cx.client.order_as_signed(id).await?.ok_or_else(|| {
-                    let message = "the order is not open, and whether an earlier try changed it is no longer kept";
-                    Code::Pruned.because(message).about(id, true)
-                })?;
-                Edit { price: None, lots: cx.client.reduced_size(id).await? }.to(id, old)
-            }
-        };
-        let units = cx.units(same.limit.market)?;
-        let price = self.price.as_ref().map(|it| units.price.parse(it)).transpose()?;
-        let lots = self.amount.as_ref().map(|it| units.size.parse(it)).transpose()?;
-        let (inherits, quote) = (parse_some(&self.inherits)?, self.quote == Some(true));
-        let options = Options { kept_size: lots.is_none(), inherits, quote, ..options };
-        Ok((Action::Place(Edit { price, lots }.to(id, same)), options))
-    }
+pub async fn take_turn(cx: &Context, Turn { is_stop }: Turn) -> Result<u64> {
+    Ok(cx.client.take_turn(is_stop).await?)
 }
 
-pub async fn edit_order(cx: &Context, edit: OrderEdit) -> Result<Placed> {
-    let mut tries = 0;
-    loop {
-        let (action, options) = edit.action(cx).await?;
-        tries += 1;
-        match cx.client.act(cx.trader()?, action, options).await {
-            Err(Error::Refused { reason: Reason::Superseded, .. }) if tries < Edit::TRIES => {}
-            result => return cx.show(result).await,
-        }
-    }
-}
-
-impl Reduction {
-    async fn action(&self, cx: &Context) -> Result<Signable> {
-        let (mut order, owner) = (parse(&self.id)?, cx.account()?);
-        let mut market = cx.market_of(order);
-        if market.is_none() {
-            market = cx.client.market_of_own(owner, order).await?;
-        }
-        if market.is_none()
-            && let Some(first) = cx.client.first_try_of(cx.trader()?, order).await?
-        {
-            (order, market) = (first, cx.client.market_of_own(owner, first).await?);
-        }
-        let market = market.ok_or(Error::NotOpen(order))?;
-        let lots = cx.units(market)?.size.parse(&self.amount)?;
-        cx.note_order(order, market);
-        Ok((Action::Reduce { order, market, lots }, Options::default()))
-    }
-}
-
-pub async fn reduce_order(cx: &Context, reduction: Reduction) -> Result<TakenBack> {
-    act(cx, reduction.action(cx).await?).await
-}
-
-pub async fn reduce_by_client_id(cx: &Context, it: ReductionByClientId) -> Result<TakenBack> {
-    let units = cx.market(&it.market, None).await?;
-    let (order, lots) =
-        (NamedOrder::new(parse(&it.client_id)?, Some(units.id)), units.size.parse(&it.amount)?);
-    act(cx, (Action::ReduceNamed { order: order.into(), lots }, Options::default())).await
-}
-
-fn cancel(id: &str) -> Result<Signable> {
-    Ok((Action::Cancel { order: parse(id)? }, Options::default()))
+async fn cancel(cx: &Context, id: &str) -> Result<Signable> {
+    Ok((Action::Cancel { order: cx.id(id).await? }, Options::default()))
 }
 
 pub async fn cancel_order(cx: &Context, ById { id }: ById) -> Result<TakenBack> {
-    act(cx, cancel(&id)?).await
-}
-
-impl ByClientId {
-    /// Any market of that name will do, so a cancel waits for no look-up.
-    async fn action(&self, cx: &Context) -> Result<Signable> {
-        let market = match cx.genesis.find_market(&self.market) {
-            Ok((market, _)) => market,
-            Err(_) => cx.look_up(&self.market, None).await?.id,
-        };
-        let order = NamedOrder::new(parse(&self.client_id)?, Some(market)).into();
-        Ok((Action::CancelNamed { order }, Options::default()))
-    }
-}
-
-pub async fn cancel_by_client_id(cx: &Context, order: ByClientId) -> Result<TakenBack> {
-    act(cx, order.action(cx).await?).await
+    act(cx, cancel(cx, &id).await?).await
 }
 
 pub async fn cancel_orders(cx: &Context, ByIds { ids }: ByIds) -> Result<Vec<Outcome>> {
-    let (cancels, trader) =
-        (ids.iter().map(|id| cancel(id)).collect::<Result<Vec<_>>>()?, cx.trader()?);
-    let each = cancels.into_iter().map(|(action, options)| async move {
-        let result = cx.show(cx.client.act(trader, action, options).await).await;
-        result.map_or_else(Outcome::Error, Outcome::Answer)
+    let each = ids.iter().map(|id| async move {
+        let result = async { act(cx, cancel(cx, id).await?).await };
+        result.await.map_or_else(Outcome::Error, Outcome::Answer)
     });
+    cx.trader()?;
     Ok(join_all(each).await)
 }
 
-/// Fails if any asset has, though others may have acted.
+/// Fails with the least certain error if any asset has one, though others may have acted.
 pub async fn in_each(cx: &Context, mut all: client::Everywhere) -> Result<InEach> {
     let left_out =
         all.leave_out_ungranted(&cx.genesis).into_iter().map(|it| cx.symbol(it)).collect();
     let (mut answers, count) = (Vec::new(), all.each.len());
     let has_acted = all.each.iter().any(|it| it.1.is_ok());
+    let mut failures = Vec::new();
     for (group, result) in all.each {
-        let answer = cx.show(result).await.map_err(|mut failure| {
-            failure.might_run |= has_acted && count > 1;
-            cx.in_asset(group, failure)
-        });
-        answers.push(answer?);
+        match cx.show(result).await {
+            Ok(answer) => answers.push(answer),
+            Err(failure) => failures.push((cx.symbol(group), failure)),
+        }
+    }
+    let symbols = Vec::from_iter(failures.iter().map(|it| it.0.as_str())).join(", ");
+    if let Some((_, mut failure)) = failures.into_iter().min_by_key(|it| !it.1.might_run) {
+        failure.might_run |= has_acted && count > 1;
+        failure.message = format!("in {symbols}: {}", failure.message);
+        return Err(failure);
     }
     all.whole?;
     Ok(InEach { answers, left_out })
@@ -297,10 +198,18 @@ impl Take {
 }
 
 pub async fn take(cx: &Context, take: Take) -> Result<Placed> {
+    let cx = &cx.in_turn(&take.client_id).await?;
     act(cx, take.action(cx).await?).await
 }
 
 pub async fn sweep(cx: &Context, sweep: Sweep) -> Result<Placed> {
+    let cx = &cx.in_turn(&sweep.client_id).await?;
+    if !(1..=harbourline_types::limits::MAX_LEGS).contains(&sweep.legs.len()) {
+        return Err(bad(format!(
+            "a sweep has from 1 to {} legs",
+            harbourline_types::limits::MAX_LEGS
+        )));
+    }
     let legs = sweep.legs.iter().map(|leg| async move {
         let units = cx.look_up(&leg.market, Some(leg.side.into())).await?;
         let offers = leg.offers.iter().flatten().map(|it| parse(it)).collect::<Result<_>>()?;
@@ -310,12 +219,15 @@ pub async fn sweep(cx: &Context, sweep: Sweep) -> Result<Placed> {
     act(cx, (action, named(&sweep.client_id)?)).await
 }
 
+pub fn payee(text: &str) -> Result<Account> {
+    let to: Account = parse(text)?;
+    to.is_usable().then_some(to).ok_or_else(|| bad(format!("nobody can sign for the account {to}")))
+}
+
 impl Payment {
     async fn action(&self, cx: &Context) -> Result<Signable> {
-        let (group, to) = (cx.client.find_asset(&self.asset).await?, parse::<Account>(&self.to)?);
-        if !to.is_usable() {
-            return Err(bad(format!("nobody can sign for the account {to}")));
-        } else if cx.genesis[group].reserve == Some(to) && to == cx.account()? {
+        let (group, to) = (cx.client.find_asset(&self.asset).await?, payee(&self.to)?);
+        if cx.genesis[group].reserve == Some(to) && to == cx.account()? {
             return Err(bad(format!("{to} is the reserve itself, and no customer's account")));
         }
         let action =
@@ -325,6 +237,7 @@ impl Payment {
             Options {
                 memo: parse_some(&self.memo)?,
                 group: Some(group),
+                first_tried: self.first_tried,
                 ..named(&self.client_id)?
             },
         ))
@@ -332,6 +245,7 @@ impl Payment {
 }
 
 pub async fn transfer(cx: &Context, payment: Payment) -> Result<Transferred> {
+    cx.note_name(&payment.client_id)?;
     act(cx, payment.action(cx).await?).await
 }
 
@@ -340,17 +254,27 @@ pub async fn withdraw(cx: &Context, withdrawal: Withdrawal) -> Result<Transferre
     let reserve = cx.genesis[cx.client.find_asset(&asset).await?].reserve;
     let to =
         reserve.ok_or_else(|| bad(format!("{asset} has no issuer to withdraw to")))?.to_string();
-    transfer(cx, Payment { asset, amount, to, memo, client_id }).await
+    transfer(cx, Payment { asset, amount, to, memo, client_id, first_tried: None }).await
 }
 
 pub async fn batch(cx: &Context, Batch { actions }: Batch) -> Result<Vec<Outcome>> {
+    let cx = &cx.in_turn(&None).await?;
+    for step in &actions {
+        match step {
+            Step::CreateOrder(it) => cx.note_name(&it.client_id)?,
+            Step::EditOrder(OrderEdit { client_id, .. })
+            | Step::Take(Take { client_id, .. })
+            | Step::Transfer(Payment { client_id, .. }) => cx.note_name(client_id)?,
+            _ => {}
+        }
+    }
     let each = actions.iter().map(|step| async move {
         match step {
             Step::CreateOrder(it) => it.action(cx).await,
             Step::EditOrder(it) => it.action(cx).await,
             Step::ReduceOrder(it) => it.action(cx).await,
-            Step::CancelOrder(it) => cancel(&it.id),
-            Step::CancelOrderByClientId(it) => it.action(cx).await,
+            Step::CancelOrder(it) => cancel(cx, &it.id).await,
+            Step::CancelOrderByClientId(it) => Ok((it.action(cx).await?, Options::default())),
             Step::Take(it) => it.action(cx).await,
             Step::Transfer(it) => it.action(cx).await,
         }
@@ -380,7 +304,7 @@ pub async fn send_all(
         let shown = async {
             let result = sent.answer().await;
             match &order {
-                Some((new, signed)) => cx.show(new.judge(cx, signed, result).await?).await,
+                Some((new, signed)) => new.finish(cx, signed, result).await,
                 None => cx.show(result).await,
             }
         };
@@ -401,11 +325,8 @@ pub async fn match_offers(cx: &Context, Cross { market, buy, sell }: Cross) -> R
 }
 
 pub async fn resolve(cx: &Context, ById { id }: ById) -> Result<Answer> {
-    let (id, account): (ActionId, _) = (parse(&id)?, cx.account()?);
+    let (id, account) = (cx.id(&id).await?, cx.account()?);
     cx.answer_for(id);
-    if cx.genesis.asset(id.group).is_none() {
-        cx.client.all_assets().await?;
-    }
     match cx.client.outcome_of(account, id).await {
         // That is about a read, and not about the action.
         Err(Error::Invalid(why)) if why != SubmitError::UnknownGroup => {

@@ -17,6 +17,7 @@ pub struct Units {
     pub price: Scale,
     pub base: Scale,
     pub quote: Scale,
+    pub last_trade: tokio::sync::Mutex<crate::tape::Search>,
 }
 
 impl Units {
@@ -24,7 +25,12 @@ impl Units {
         let (pair, name) = (genesis.market(id)?, genesis.market_name(id)?);
         let types::MarketScales { size, price } = genesis.scales(pair);
         let [base, quote] = [pair.base, pair.quote].map(|group| genesis[group].scale());
-        Some(Units { id, name, pair, size, price, base, quote })
+        Some(Units { id, name, pair, size, price, base, quote, last_trade: Default::default() })
+    }
+
+    /// Names it even once it has a successor.
+    pub fn key(&self) -> String {
+        format!("id:{}", self.id)
     }
 
     pub fn limit(&self, side: Side, amount: &str, price: &str) -> Result<types::Limit> {
@@ -65,6 +71,7 @@ shown! {
     pub struct Trade {
         /// The same for both parties and the public.
         pub id: String,
+        pub fill: String,
         pub order: String,
         pub market: String,
         pub side: Side,
@@ -79,6 +86,8 @@ shown! {
         pub counterparty: String,
         /// Where its certificate is, for `fetchFill`.
         pub place: Option<String>,
+        /// In a page or a stream of trades, the `after` for the later ones.
+        pub cursor: Option<String>,
     }
 }
 
@@ -93,6 +102,8 @@ impl Shared {
         let fee = |fee| self.money(units.pair.paying_group(side), units.paid(side).format(fee));
         Ok(Trade {
             id: trade.id.to_string(),
+            fill: trade.id.fill.to_string(),
+            cursor: None,
             order: trade.order.to_string(),
             market: units.name.clone(),
             side: side.into(),

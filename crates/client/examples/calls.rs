@@ -2,7 +2,7 @@
 //! `clients/*/bench`, and prints the milliseconds that each took.
 
 use harbourline_client::{Client, Config, Options, Trader};
-use harbourline_types::{Action, Genesis, GroupId, MarketId, Order, Side, TimeInForce, codec};
+use harbourline_types::{Action, Genesis, GroupId, MarketId, Order, Side, TimeInForce};
 use std::{error::Error, time::Instant};
 
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;
@@ -12,7 +12,7 @@ async fn call(client: &Client, trader: &Trader, groups: &[GroupId], line: &str) 
     match line.split(' ').collect::<Vec<_>>()[..] {
         ["act", group, action] => {
             let options = Options { group: Some(GroupId(group.parse()?)), ..Options::default() };
-            client.act(trader, codec::decode(&hex::decode(action)?)?, options).await?;
+            client.act(trader, serde_json::from_str(action)?, options).await?;
         }
         ["balances"] => {
             client.balances(groups, account).await.into_iter().try_for_each(|r| r.1.map(drop))?
@@ -54,7 +54,7 @@ fn order_of(client: &Client, words: &[&str]) -> Outcome<Order> {
         let limit = client.genesis().parse_limit(market, Side::Buy, size, price)?;
         return Ok(Order::new(limit, TimeInForce::Ioc));
     }
-    let Action::Place(order) = codec::decode(&hex::decode(words.concat())?)? else {
+    let Action::Place(order) = serde_json::from_str(&words.concat())? else {
         return Err("only an order can be repeated".into());
     };
     Ok(order)

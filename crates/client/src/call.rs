@@ -30,7 +30,8 @@ pub struct Config {
     /// Where handovers are kept from one run to the next. If unset, that is under
     /// `~/.local/state/harbourline`, or for a test network nowhere.
     pub roster_file: Option<std::path::PathBuf>,
-    /// If set, these are the only brokers, and the settings above that name peers or files do nothing.
+    /// If set, these are the only brokers, and the settings above that name peers do nothing. With
+    /// no `roster_file`, its platform keeps the handovers.
     pub by_url: Option<crate::ByUrl>,
 }
 

@@ -73,7 +73,18 @@ impl crate::Client {
     /// verifies. Calls with different numbers are spread over those brokers.
     pub async fn open_session(&self, number: usize) -> io::Result<Session> {
         let members = self.answering_members().await;
-        let member = members.get(number % members.len().max(1));
+        self.session_with(members.get(number % members.len().max(1))).await
+    }
+
+    /// The same with the holder of a seat.
+    pub async fn open_session_at(&self, peer: harbourline_types::PeerId) -> io::Result<Session> {
+        self.session_with(self.holder_of(peer).await.as_ref()).await
+    }
+
+    async fn session_with(
+        &self,
+        member: Option<&harbourline_types::Member>,
+    ) -> io::Result<Session> {
         let member = member.ok_or(io::ErrorKind::NotConnected)?;
         match dial(self.genesis().id(), &member.address, Some(member.key)).await? {
             Dialled::Broker(session) => Ok(session),

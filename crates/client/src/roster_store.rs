@@ -14,7 +14,8 @@ pub enum RosterStore {
 
 impl RosterStore {
     pub fn of(genesis: &Genesis, config: &Config) -> Option<RosterStore> {
-        let platform = config.by_url.as_ref().map(|it| RosterStore::Platform(it.platform.clone()));
+        let by_url = config.by_url.as_ref().filter(|_| config.roster_file.is_none());
+        let platform = by_url.map(|it| RosterStore::Platform(it.platform.clone()));
         platform.or_else(|| RosterStore::file(genesis, config))
     }
 

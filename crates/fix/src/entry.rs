@@ -64,7 +64,11 @@ impl Trading {
 
     fn place(&mut self, wire: &mut Wire, name: &str, request: &Message) -> Result<(), Refusal> {
         check_new(&wire.state, name, request)?;
-        let terms = Terms::read(&self.genesis, wire.state.account, request, None);
+        let (genesis, own) = (self.genesis.clone(), wire.state.account);
+        let terms = match request.get(ORD_TYPE) {
+            Some("1") => Terms::at_market(&genesis, own, request, |it, side| self.facing(it, side)),
+            _ => Terms::read(&genesis, own, request, None),
+        };
         let terms = terms.map_err(|refusal| self.unless_unconfirmed(refusal))?;
         let (by, order) = (deadline(&wire.state, request)?, Order::new(wire.state.serial, terms));
         if terms::has_symbol_of(&self.genesis, request, order.terms.limit.market) {
@@ -239,7 +243,8 @@ pub fn about_no_order(request: &Message, exec_type: char, exec_id: &str) -> Resu
         .with(SYMBOL, request.need(SYMBOL)?)
         .with(SIDE, request.need(SIDE)?)
         .with(TRANSACT_TIME, time_text(wall_clock()));
-    let echoed = [ACCOUNT, ORDER_QTY, ORD_TYPE, PRICE, TIME_IN_FORCE, EXPIRE_TIME].into_iter();
-    let report = echoed.fold(report, |report, tag| report.with_any(tag, request.get(tag)));
+    let echoed = [ACCOUNT, ORDER_QTY, CASH_ORDER_QTY, ORD_TYPE, PRICE, TIME_IN_FORCE, EXPIRE_TIME];
+    let report =
+        echoed.into_iter().fold(report, |report, tag| report.with_any(tag, request.get(tag)));
     Ok([LEAVES_QTY, CUM_QTY, AVG_PX].into_iter().fold(report, |report, tag| report.with(tag, 0)))
 }

@@ -55,7 +55,9 @@ pub const DELIVER_TO_LOCATION_ID: u32 = 145;
 pub const NO_RELATED_SYM: u32 = 146;
 pub const EXEC_TYPE: u32 = 150;
 pub const LEAVES_QTY: u32 = 151;
+pub const CASH_ORDER_QTY: u32 = 152;
 pub const SECONDARY_ORDER_ID: u32 = 198;
+pub const PEG_OFFSET_VALUE: u32 = 211;
 pub const MD_REQ_ID: u32 = 262;
 pub const SUBSCRIPTION_REQUEST_TYPE: u32 = 263;
 pub const MARKET_DEPTH: u32 = 264;
@@ -90,6 +92,7 @@ pub const PREVIOUSLY_REPORTED: u32 = 570;
 pub const TRADE_REPORT_ID: u32 = 571;
 pub const NEXT_EXPECTED_MSG_SEQ_NUM: u32 = 789;
 pub const ORD_STATUS_REQ_ID: u32 = 790;
+pub const PEG_OFFSET_TYPE: u32 = 836;
 pub const LAST_LIQUIDITY_IND: u32 = 851;
 
 pub const HEARTBEAT: &str = "0";

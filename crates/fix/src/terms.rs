@@ -3,7 +3,8 @@
 use crate::dictionary::DICTIONARY;
 use crate::message::{Defect, Flaw, LONGEST_ECHO, Message};
 use crate::tags::*;
-use harbourline_types::{Account, Genesis, Limit, MarketId, Millis, Side, TimeInForce};
+use harbourline_client::pricing::{self, MarketOrder, Quantity, Unpriced};
+use harbourline_types::{Account, Genesis, Limit, MarketId, Millis, Side, Ticks, TimeInForce};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 
@@ -14,6 +15,8 @@ const THIRD_PARTIES: [u32; 2] = [ON_BEHALF_OF_COMP_ID, DELIVER_TO_COMP_ID];
 /// The fields that say which order is meant.
 pub const NAMING: [u32; 6] = [CL_ORD_ID, ORIG_CL_ORD_ID, ORDER_ID, ACCOUNT, SYMBOL, SIDE];
 const TERMS: [u32; 6] = [ORDER_QTY, ORD_TYPE, PRICE, TIME_IN_FORCE, EXPIRE_TIME, EXEC_INST];
+const AT_MARKET: [u32; 6] =
+    [ORDER_QTY, CASH_ORDER_QTY, ORD_TYPE, TIME_IN_FORCE, PEG_OFFSET_VALUE, PEG_OFFSET_TYPE];
 
 /// What a NewOrderSingle or a replacement asks for.
 #[derive(Clone, Serialize, Deserialize)]
@@ -169,7 +172,7 @@ impl Terms {
     ) -> Result<Terms, Refusal> {
         allow_only(request, &[&NAMING, &TERMS])?;
         if request.get(ORD_TYPE) != Some("2") {
-            let text = "every order has a limit; for a market order use an IOC";
+            let text = "it must be 2, or for a new order 1";
             return Err(Cause::Unsupported.at(ORD_TYPE, text));
         }
         let market = known.map_or_else(|| market(genesis, request), Ok)?;
@@ -184,6 +187,57 @@ impl Terms {
             expires_at: request.time(EXPIRE_TIME),
             account: account(request, own)?.map(String::from),
         })
+    }
+
+    /// A market order, as the IOC or FOK that stands for it. `best` gives the price that faces it.
+    pub fn at_market(
+        genesis: &Genesis,
+        own: Account,
+        request: &Message,
+        best: impl FnOnce(MarketId, Side) -> Result<Ticks, Refusal>,
+    ) -> Result<Terms, Refusal> {
+        allow_only(request, &[&NAMING, &AT_MARKET])?;
+        let (market, side) = (market(genesis, request)?, side(request)?);
+        let (pair, account) = (genesis.pair(market), account(request, own)?.map(String::from));
+        let count = |tag, scale: harbourline_types::Scale, text| match scale.parse(text) {
+            Ok(0) => Err(Cause::Quantity.at(tag, "it must be above 0")),
+            steps => steps.map_err(|error| Cause::Quantity.at(tag, error)),
+        };
+        let quantity = match (request.get(ORDER_QTY), request.get(CASH_ORDER_QTY)) {
+            (Some(size), None) => {
+                Quantity::Size(count(ORDER_QTY, genesis.scales(pair).size, size)?)
+            }
+            (None, Some(cost)) => {
+                Quantity::Cost(count(CASH_ORDER_QTY, genesis[pair.quote].scale(), cost)?)
+            }
+            _ => return Err(Cause::Quantity.at(ORDER_QTY, "give either it or CashOrderQty")),
+        };
+        let tif = match request.get(TIME_IN_FORCE) {
+            None | Some("0" | "3") => TimeInForce::Ioc,
+            Some("4") => TimeInForce::Fok,
+            _ => return Err(Cause::Unsupported.at(TIME_IN_FORCE, "a market order never rests")),
+        };
+        let slippage = match (request.get(PEG_OFFSET_VALUE), request.get(PEG_OFFSET_TYPE)) {
+            (None, None) => pricing::SLIPPAGE,
+            (Some(points), Some("1")) => points.parse().map_or(f64::NAN, |it: f64| it / 1e4),
+            _ => {
+                let text = "a slippage is a PegOffsetValue with PegOffsetType 1, for basis points";
+                return Err(Cause::Unsupported.at(PEG_OFFSET_TYPE, text));
+            }
+        };
+        let order = MarketOrder { market, side, quantity, slippage, fee: None };
+        let limit = |best| {
+            order.limit(pair, best).map_err(|why| match why {
+                Unpriced::Slippage => {
+                    Cause::Other.at(PEG_OFFSET_VALUE, "it must be from 0 to 5000")
+                }
+                why => Cause::Quantity.at(CASH_ORDER_QTY, why),
+            })
+        };
+        // What no price could mend is told without a read.
+        let limit = limit(None).and_then(|_| limit(Some(best(market, side)?)))?;
+        let name = request.get(CL_ORD_ID).unwrap_or_default().into();
+        Ok(Terms { name, limit, tif, expires_at: None, account })
     }
 
     /// The same size and price, in the steps of another market.

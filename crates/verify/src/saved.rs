@@ -139,6 +139,17 @@ impl SavedCertificate {
         SavedCertificate { vouchers, ..self }
     }
 
+    /// The fills of all of these, each once, with their vouchers.
+    pub fn joining(genesis: &Genesis, all: Vec<SavedCertificate>) -> SavedCertificate {
+        let (mut joined, mut seen) =
+            (Self::of_fills(genesis, &[]), std::collections::HashSet::new());
+        for one in all {
+            joined.fills.extend(one.fills.into_iter().filter(|it| seen.insert(it.clone())));
+            joined.vouchers.extend(one.vouchers.into_iter().filter(|it| seen.insert(it.clone())));
+        }
+        joined
+    }
+
     pub fn to_json(&self) -> String {
         serde_json::to_string_pretty(self).expect("it holds only strings") + "\n"
     }

@@ -29,32 +29,40 @@ from .errors import (
     Unavailable,
 )
 from .fills import certificate_file, verify_certificate
-from .grants import Grant
 from .keys import Key
 from .network import Network
 from .placing import Placing
-from .proofs import Proof
 from .reader import Reader
 from .results import (
     Balance,
     BareOrder,
     BrokerFee,
     Cancellation,
+    CancelRequest,
     Candle,
+    Certificate,
     Change,
+    Claim,
+    Fate,
+    FillTrade,
+    Grant,
     Leg,
     Listed,
     Order,
     OrderBook,
     OrderRequest,
+    Payment,
+    Proof,
     PublicTrade,
     Receipt,
+    ReduceRequest,
     Reduction,
     Replaced,
     Swept,
     Ticker,
     Totals,
     Trade,
+    TransferRequest,
 )
 
 __all__ = [
@@ -64,14 +72,19 @@ __all__ = [
     "BareOrder",
     "BrokerFee",
     "CancelFailed",
+    "CancelRequest",
     "Cancellation",
     "Candle",
     "CannotTell",
+    "Certificate",
     "Change",
+    "Claim",
     "Client",
     "Conflict",
     "CutOff",
     "DuplicateId",
+    "Fate",
+    "FillTrade",
     "Forged",
     "Forgotten",
     "Grant",
@@ -92,6 +105,7 @@ __all__ = [
     "OrderNotFound",
     "OrderRequest",
     "OutcomeUnknown",
+    "Payment",
     "Placing",
     "Private",
     "Proof",
@@ -99,6 +113,7 @@ __all__ = [
     "RanAs",
     "Reader",
     "Receipt",
+    "ReduceRequest",
     "Reduction",
     "Refused",
     "Replaced",
@@ -108,6 +123,7 @@ __all__ = [
     "Ticker",
     "Totals",
     "Trade",
+    "TransferRequest",
     "Unavailable",
     "certificate_file",
     "verify_certificate",

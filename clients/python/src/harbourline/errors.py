@@ -1,16 +1,13 @@
 """What a call can raise. After `OutcomeUnknown`, it is not safe to sign an action anew."""
 
-from __future__ import annotations
-
-from collections.abc import Sequence
-from typing import TYPE_CHECKING, Any
-
-if TYPE_CHECKING:
-    from .wire import Reason, SignedRequest
+from collections.abc import Mapping, Sequence
+from typing import Any
 
 
 class HarbourlineError(Exception):
-    """The base of every error here."""
+    """The base of every error here. A watch of trades that it ends can go on after `resume`."""
+
+    resume: str | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The default would call `__init__` with the message, which few of these take."""
@@ -37,10 +34,6 @@ class RetiredSigners(CannotTell):
     """The signatures are valid, but their keys have been retired and could have signed since."""
 
 
-class UnknownGroup(Forged):
-    """Unless that group proves to have joined (L7)."""
-
-
 class Unavailable(HarbourlineError):
     """No broker gave a verified answer to a read in time. If an action needed it, none was sent."""
 
@@ -54,13 +47,16 @@ class HistoryEnds(Unavailable):
 class NotKept(HistoryEnds):
     """The brokers say that the history needed is no longer kept.
 
-    That takes most of them, and at least three or all that are not down. A call for the latest
-    rows does not raise it, and gives what is kept.
+    A call for the latest rows does not raise it, and gives what is kept.
     """
 
 
 class HistoryAway(HistoryEnds):
     """Only a member that is away may keep the history needed. Ask again later."""
+
+
+class MarketReplaced(Unavailable):
+    """A stream's market has a successor."""
 
 
 class Private(Unavailable):
@@ -70,8 +66,8 @@ class Private(Unavailable):
 class Refused(HarbourlineError):
     """A group certified the refusal, or that the offers named are gone. No balance changed."""
 
-    def __init__(self, id: str, reason: Reason) -> None:
-        super().__init__(f"{id} was refused: {reason}")
+    def __init__(self, id: str, reason: str, why: str) -> None:
+        super().__init__(f"{id} was refused as {reason}: {why}")
         self.id, self.reason = id, reason
 
 
@@ -83,10 +79,6 @@ class OrderNotFound(HarbourlineError):
     """The group certified that a cancel found nothing open. The order may have filled."""
 
 
-class OrderBarred(OrderNotFound):
-    """The cancel came before its order, which now cannot run."""
-
-
 class OrderForgotten(HarbourlineError):
     """No order has that id, and the group no longer knows whether it was the id of a retry.
 
@@ -95,11 +87,7 @@ class OrderForgotten(HarbourlineError):
 
 
 class NeverRan(HarbourlineError):
-    """The group certified that the action's time passed unused. It is safe to sign a new one."""
-
-
-class TurnedAway(NeverRan):
-    """Brokers turned the order away for load, and the group certified a cancel that bars it."""
+    """The group certified that the action never can run. It is safe to sign a new one."""
 
 
 class Forgotten(HarbourlineError):
@@ -110,46 +98,32 @@ class Forgotten(HarbourlineError):
     """
 
 
-class DuplicateId(HarbourlineError):
+class _AboutFirst(HarbourlineError):
+    def __init__(self, first: str, why: str) -> None:
+        super().__init__(why)
+        self.first = first
+
+
+class DuplicateId(_AboutFirst):
     """The action did not run, because the action `first` holds its client id."""
 
-    def __init__(self, first: str) -> None:
-        super().__init__(f"that client id belongs to the action {first}")
-        self.first = first
 
-
-class RanAs(HarbourlineError):
+class RanAs(_AboutFirst):
     """A cancel or reduction in a `batch` named a retry, whose order ran as `first`."""
-
-    def __init__(self, first: str) -> None:
-        super().__init__(f"that is the id of a retry, and its order ran as {first}")
-        self.first = first
 
 
 class AlreadyRan(DuplicateId):
     """The same action ran as `first`, and its answer is no longer kept. Do not sign it anew."""
 
-    def __init__(self, first: str, filled_lots: int) -> None:
-        said = f"it has run as {first} and filled {filled_lots} lots, but that answer is not kept"
-        HarbourlineError.__init__(self, said)
-        self.first, self.filled_lots = first, filled_lots
+    filled_lots: int | None = None
 
 
-class MayHaveRun(HarbourlineError):
-    """The action `first` holds its client id, and may be its first try. Do not sign it anew."""
-
-    def __init__(self, first: str) -> None:
-        super().__init__(f"{first} holds that client id, and may be this action's first try")
-        self.first = first
+class MayHaveRun(_AboutFirst):
+    """The action `first` may be this one's first try. Do not sign it anew."""
 
 
 class RetryTooOld(MayHaveRun):
     """An earlier try under its client id may have run, and is not known. `first` is empty."""
-
-    def __init__(self) -> None:
-        said = "retry_too_old: an earlier try under that client id may have run; see your history"
-        HarbourlineError.__init__(self, said)
-        self.first = ""
 
 
 class CancelFailed(HarbourlineError):
@@ -164,31 +138,16 @@ class CancelFailed(HarbourlineError):
         super().__init__(f"{count} of {len(ids)} cancels failed; for {id}: {first}")
 
 
-def _way_back(id: str, signed: SignedRequest) -> str:
-    # Those modules import this one.
-    from . import _native, wire
-
-    request = signed.request
-    for at, extra in request.extras:
-        is_order = at < len(request.actions) and isinstance(request.actions[at][1], wire.Place)
-        if (
-            isinstance(extra, wire.ClientId)
-            and is_order
-            and str(_native.action_ids(request)[at]) == id
-        ):
-            return f"; to take it back, cancel by its client id, {extra.text!r}"
-    return ""
-
-
 class OutcomeUnknown(HarbourlineError):
-    """The action may have run, or may yet. Pass `request` to `Client.submit`; do not sign anew.
+    """The action may have run, or may yet. Pass `id` to `Client.resolve`; do not sign anew.
 
     An order that has a client id may have run under an earlier try's id. So cancel it by that.
+    `request` is for `Client.submit`.
     """
 
-    def __init__(self, id: str, request: SignedRequest, why: str) -> None:
-        super().__init__(f"{id} may have run, or may yet: {why}{_way_back(id, request)}")
-        self.id, self.request = id, request
+    def __init__(self, id: str, why: str) -> None:
+        super().__init__(why)
+        self.id = self.request = id
 
 
 class CutOff(OutcomeUnknown):
@@ -197,3 +156,52 @@ class CutOff(OutcomeUnknown):
 
 class Conflict(OutcomeUnknown):
     """The group certified an answer that does not fit what was signed."""
+
+
+_PLAIN = {
+    "bad_request": BadRequest,
+    "closed": BadRequest,
+    "not_open": OrderNotFound,
+    "not_found": OrderNotFound,
+    "never_ran": NeverRan,
+    "forgotten": Forgotten,
+    "private": Private,
+    "not_kept": NotKept,
+    "history_away": HistoryAway,
+    "market_replaced": MarketReplaced,
+    "forged": Forged,
+    "cannot_tell": CannotTell,
+}
+_OPEN = {"unreachable": CutOff, "in_doubt": CutOff, "conflict": Conflict}
+
+
+def from_core(failure: Mapping[str, Any]) -> HarbourlineError:
+    error = _kind_of(failure, failure["code"], failure.get("id") or "", failure["message"])
+    error.resume = failure.get("resume")
+    return error
+
+
+def _kind_of(failure: Mapping[str, Any], code: str, id: str, why: str) -> HarbourlineError:
+    match code, reason := failure.get("reason"):
+        case "refused", "unknown_client_id":
+            return OrderNotFound(why)
+        case "refused", _:
+            kind = InsufficientFunds if reason == "insufficient_funds" else Refused
+            return kind(id, reason or "zero_amount", why.replace("refused: ", ""))
+        case "not_open", "ran_as":
+            return RanAs(id, why)
+        case "cannot_tell", "retired_signers":
+            return RetiredSigners(why)
+        case "client_id_used", _:
+            return DuplicateId(id, why)
+        case "duplicate", _:
+            ran = AlreadyRan(id, why)
+            ran.filled_lots = failure["filledLots"]
+            return ran
+        case "pruned", _:
+            return MayHaveRun(id, why)
+        case "retry_too_old", _:
+            return RetryTooOld("", f"retry_too_old: {why}")
+    if failure["mightRun"] and code not in ("never_ran", "forgotten"):
+        return _OPEN.get(code, OutcomeUnknown)(id, why)
+    return _PLAIN.get(code, Unavailable)(why)

@@ -1,90 +1,72 @@
 """A genesis file: its id, its assets and markets, and exact conversion of their amounts."""
 
+from __future__ import annotations
+
 import os
-import re
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Mapping
 from decimal import Context, Decimal, InvalidOperation
-from enum import StrEnum, auto
 from fractions import Fraction
 from functools import lru_cache
 from pathlib import Path
-from typing import Any, Generic, Self, TypeVar
+from typing import TYPE_CHECKING, Self, TypeVar
 
-from . import wire
-from ._native import Genesis, digest
-from .clock import Instant
+from .core import ask_offline
 from .errors import BadRequest
-from .postcard import encode
+
+if TYPE_CHECKING:
+    from . import calls
 
 T = TypeVar("T")
 Amount = Decimal | Fraction | int | str
 _DIGITS = 100
-_MARKET_KEY = re.compile(r"id:([0-9]{1,20})")
 _WIDE = Context(prec=_DIGITS)
-
-# Added to a group's number in a request's `seen`, it lists the mark of that group's header.
-_MARKED = 2**15
-
-MOST_NEWCOMERS = 256
 
 
 class UnknownName(BadRequest):
-    """What the network has listed since may explain it. `market` is the symbol concerned."""
-
-    market = ""
-
-    def about(self, market: str) -> Self:
-        self.market = market
-        return self
+    """What the network has listed since may explain it."""
 
 
-class OffStep(UnknownName):
-    """The market may have a successor with other steps."""
+@lru_cache(4096)
+def number(text: str) -> Decimal:
+    """One of the core's. It is exact, unless it has no finite form. Then it has 100 digits."""
+    above, _, below = text.partition("/")
+    return _WIDE.divide(int(above), int(below)) if below else Decimal(text)
 
 
-class UnknownNumber(UnknownName):
-    """A record names a group that may have joined."""
+def exact(amount: Amount, name: str) -> Decimal | Fraction:
+    # A test for `Fraction` that fails is slow, so it comes last.
+    if not isinstance(amount, (Decimal, str, int)) or isinstance(amount, bool):
+        if isinstance(amount, Fraction):
+            return amount
+        raise BadRequest(f"{name} must be a Decimal, str or int, not {amount!r}")
+    try:
+        value = Decimal(amount)
+    except InvalidOperation:
+        raise BadRequest(f"{name} must be a number, not {amount!r:.80}") from None
+    digits = len(value.as_tuple().digits) if len(str(value)) >= _DIGITS else 0
+    if digits > _DIGITS or not value.is_finite() or abs(value.adjusted()) > _DIGITS:
+        raise BadRequest(f"{name} must be finite, with at most {_DIGITS} digits")
+    if digits == _DIGITS:
+        simple = Fraction(value).limit_denominator(10**40)
+        return simple if number(str(simple)) == value else value
+    return value
 
 
-class Numbered(Generic[T]):
-    """Assets or markets by their numbers, which may have gaps. It iterates over the named ones."""
-
-    def __init__(self, make: Callable[[int], T | None] = lambda _: None) -> None:
-        self.by_number: dict[int, T] = {}
-        self.by_name: dict[str, T] = {}
-        self._make = make
-
-    def __contains__(self, number: int) -> bool:
-        return number in self.by_number or self._make(number) is not None
-
-    def __getitem__(self, number: int) -> T:
-        if (found := self.by_number.get(number) or self._make(number)) is None:
-            raise UnknownNumber(f"{number} is no asset or market of this network")
-        return found
-
-    def __iter__(self) -> Iterator[T]:
-        return iter(list(self.by_name.values()))
-
-    def __len__(self) -> int:
-        return len(self.by_name)
-
-
-class Domain(StrEnum):
-    REQUEST = auto()
-    HEADER = auto()
-    REPLACEMENT = auto()
-    TERMS = auto()
-    PASS = auto()
+def text(amount: Amount, name: str = "an amount") -> str:
+    """As the core reads it."""
+    value = exact(amount, name)
+    if value <= 0:
+        raise BadRequest(f"{name} must be above 0, not {amount}")
+    return f"{value:f}" if isinstance(value, Decimal) else str(value)
 
 
 class Scale:
     """Converts between amounts and whole numbers of `step`, and never rounds to a step."""
 
-    def __init__(self, name: str, step: Fraction, market: str = "") -> None:
-        self._name, self._step, self._market = name, step, market
+    def __init__(self, name: str, step: Fraction) -> None:
+        self._name, self._step = name, step
         self.step = _WIDE.divide(step.numerator, step.denominator)
-        self._ratio = step.as_integer_ratio()
-        self._is_finite = self.step == step
+        self._ratio, self._is_finite = step.as_integer_ratio(), self.step == step
 
     @lru_cache(1024)  # noqa: B019
     def show(self, steps: int) -> Decimal:
@@ -99,205 +81,112 @@ class Scale:
         return above * self._ratio[1], below * self._ratio[0]
 
     def count(self, amount: Amount) -> int:
-        value: Decimal | Fraction
-        # A test for `Fraction` that fails is slow, so it comes last.
-        if isinstance(amount, (Decimal, str, int)) and not isinstance(amount, bool):
-            value = self._decimal(amount)
-        elif isinstance(amount, Fraction):
-            value = amount
-        else:
-            raise BadRequest(f"{self._name} must be a Decimal, str or int, not {amount!r}")
-        above, below = self.steps_in(value)
-        steps = (2 * above + below) // (2 * below)
-        if steps * below != above and value != self.show(steps):
-            why = f"{self._name} must be a multiple of {self.step:f}, not {amount}"
-            raise OffStep(why).about(self._market) if self._market else BadRequest(why)
+        above, below = self.steps_in(exact(amount, self._name))
+        steps, rest = divmod(above, below)
+        if rest:
+            raise BadRequest(f"{self._name} must be a multiple of {self.step:f}, not {amount}")
         if not 0 < steps < 2**64:
             raise BadRequest(f"{self._name} must be from 1 to 2^64 - 1 steps, not {amount}")
         return steps
-
-    def _decimal(self, amount: Decimal | int | str) -> Decimal:
-        try:
-            value = Decimal(amount)
-        except InvalidOperation:
-            raise BadRequest(f"{self._name} must be a number, not {amount!r:.80}") from None
-        is_long = len(str(value)) > _DIGITS and len(value.as_tuple().digits) > _DIGITS
-        if is_long or not value.is_finite() or abs(value.adjusted()) > _DIGITS:
-            raise BadRequest(f"{self._name} must be finite, with at most {_DIGITS} digits")
-        return value
 
 
 class Asset:
     """An asset, and the number of the group that holds it."""
 
-    def __init__(self, group: int, asset: wire.Asset) -> None:
-        self.group, self.symbol, self.founded = group, asset.symbol, asset
-        self.atom = Fraction(1, 10**asset.decimals)
-        self.amount = Scale(f"an amount of {asset.symbol}", self.atom)
+    def __init__(self, told: calls.Asset) -> None:
+        self.group, self.symbol = told["group"], told["symbol"]
+        self.atom = Fraction(1, 10 ** told["decimals"])
+        self.amount = Scale(f"an amount of {self.symbol}", self.atom)
 
 
 class Market:
-    """A market. Sizes are in `base`, and prices in `quote` for one of `base`."""
+    """Sizes are in `base`, and prices in `quote` for one of `base`.
 
-    def __init__(self, number: int, market: wire.Market, assets: Numbered[Asset]) -> None:
-        self.number, self.symbol = number, market.name
-        self.base, self.quote = assets[market.base], assets[market.quote]
-        self.lot, self.tick = market.lot, market.tick
-        # As last learnt, with the time of that change.
-        self.state, self.since = wire.MarketState.OPEN, 0
-        self.looked_up: Instant | None = None
-        lot, tick = market.lot * self.base.atom, market.tick * self.quote.atom
-        self.size = Scale(f"a size in {market.name}", lot, market.name)
-        self.price = Scale(f"a price in {market.name}", tick / lot, market.name)
-        self.cost = Scale(f"a cost in {market.name}", tick)
+    `key` stands for its symbol, also once that has passed to a successor. `state` is as last
+    learnt, and `since` is the time of that change.
+    """
 
-    @property
-    def key(self) -> str:
-        """Names it to a broker, also once its symbol has passed to a successor."""
-        return f"id:{self.number}"
-
-    def payer(self, side: wire.Side) -> int:
-        """The group of the asset that `side` gives, which holds that half of the book."""
-        return self.quote.group if side is wire.Side.BUY else self.base.group
+    def __init__(self, told: calls.Market, base: Asset, quote: Asset) -> None:
+        self.symbol, self.key, self.base, self.quote = told["name"], told["key"], base, quote
+        self.number = int(self.key.removeprefix("id:"))
+        self.state, self.since = told["state"], told["since"]
+        size, price = Fraction(told["amountStep"]), Fraction(told["priceStep"])
+        self.size = Scale(f"a size in {self.symbol}", size)
+        self.price = Scale(f"a price in {self.symbol}", price)
+        self.cost = Scale(f"a cost in {self.symbol}", size * price)
 
 
 class Network:
-    """The one thing that a client trusts. Compare `id` with the hash that the founders gave."""
+    """The one thing that a client trusts. Compare `id` with the hash that the founders gave.
 
-    def __init__(self, genesis: Genesis, roster_file: Path | None = None) -> None:
-        self.genesis, self.id = genesis, genesis.id.hex()
-        # In milliseconds, by market (J7).
-        self.cancel_delays = genesis.cancel_delays
-        # For how long over half of the groups' word on the members counts (T3).
-        self.roster_lease_ms = genesis.roster_lease_ms
-        # Where the handovers that have been seen are kept.
-        self.roster_file = roster_file or (None if genesis.test_network else _users_roster(self.id))
-        self.assets, self.markets = Numbered[Asset](), Numbered(self._stated_market)
+    Its assets and markets are as far as its clients have learnt them.
+    """
+
+    def __init__(self, genesis: str, roster_file: Path | None = None) -> None:
+        """`roster_file` keeps the members' handovers and the new assets that have been seen."""
+        self._text, self.roster_file = genesis, roster_file
+        told = ask_offline(genesis, None, "fetchNetwork", {})
+        self.id, self.name, self.is_test = told["id"], told["name"], told["isTest"]
+        self._assets, self._by_key = dict[str, Asset](), dict[str, Market]()
+        self._by_name = dict[str, Market]()
         # It rises whenever a name comes to mean something else.
         self.revision = 0
-        # For each newcomer, the readings that prove it, and its handovers as of then (L7).
-        self.charters: dict[int, list[wire.Extract]] = {}
-        self.first_lineages: dict[int, tuple[wire.Handover, ...]] = {}
-        # Later members' word for headers that replaced ones have signed, for files to carry (T4).
-        self.vouchers: dict[wire.Header, wire.Extract] = {}
-        for numbered in enumerate(genesis.assets):
-            self.learn_asset(*numbered)
-        for number, founded in enumerate(genesis.markets):
-            market = self.markets.by_number[number] = Market(number, founded, self.assets)
-            self.markets.by_name[market.symbol.upper()] = market
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        """A copy knows what this one has learnt, and shares nothing with it."""
-        assets = {asset.group: asset.founded for asset in self.assets}
-        markets = {number: (it.state, it.since) for number, it in self.markets.by_number.items()}
-        names = {name: market.number for name, market in self.markets.by_name.items()}
-        learnt = assets, markets, names, self.charters, self.first_lineages, self.roster_file
-        return type(self), (self.genesis,), learnt
-
-    def __setstate__(self, learnt: tuple[Any, ...]) -> None:
-        assets, markets, names, self.charters, self.first_lineages, self.roster_file = learnt
-        for numbered in assets.items():
-            self.learn_asset(*numbered)
-        for number, listed in markets.items():
-            market = self.markets.by_number[number] = self.markets[number]
-            market.state, market.since = listed
-        self.markets.by_name = {name: self.markets[number] for name, number in names.items()}
-
-    def _stated_market(self, number: int) -> Market | None:
-        terms = self.genesis.market(number)
-        return Market(number, terms, self.assets) if terms else None
-
-    def charter_readings(self) -> list[wire.Extract]:
-        return [reading for charter in self.charters.values() for reading in charter]
-
-    def learn_asset(self, group: int, founded: wire.Asset) -> bool:
-        """Returns false if it clashes with one that is known."""
-        is_founder, newcomer = group < self.genesis.founders, wire.Newcomer(group, founded)
-        if group not in self.assets and (is_founder or self.genesis.learn_newcomer(newcomer)):
-            asset = self.assets.by_number[group] = Asset(group, founded)
-            self.assets.by_name[asset.symbol.upper()] = asset
-            self.revision += 1
-        return group in self.assets and self.assets[group].founded == founded
-
-    def learn_listing(self, group: int, listing: wire.Listing) -> None:
-        """Takes in what `group` has certified of one of its own markets (L5)."""
-        number, is_agreed = listing.market, "unlisted" not in (listing.base, listing.quote)
-        if not (is_agreed and number in self.markets):
-            return
-        market = self.markets[number]
-        is_news = _rank(market)[0] and (listing.since >= market.since or not _rank(listing)[0])
-        if group in (market.base.group, market.quote.group) and is_news:
-            self.markets.by_number[number] = market
-            market.state, market.since = listing.state, listing.since
-            name = market.symbol.upper()
-            namesakes = (it for it in self.markets.by_number.values() if it.symbol.upper() == name)
-            holder = max(namesakes, key=_rank)
-            self.revision += self.markets.by_name.get(name) is not holder
-            self.markets.by_name[name] = holder
-
-    def assets_of(self, symbol: str) -> list[Asset]:
-        """The two that a market of this name trades or would trade, if both are known."""
-        if market := self.markets.by_name.get(name := symbol.strip().upper()):
-            return [market.base, market.quote]
-        base, quote = (self.assets.by_name.get(it) for it in name.partition("/")[::2])
-        return [base, quote] if base and quote else []
+        self._learn(told)
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Reads a genesis.json."""
         try:
-            genesis = Genesis(Path(path).read_text("utf-8"))
+            roster_file = Path(path).absolute().with_suffix(".roster.json")
+            return cls(Path(path).read_text("utf-8"), roster_file)
         except ValueError as error:
             raise BadRequest(f"{path} is not a genesis file: {error}") from error
-        return cls(genesis, Path(path).absolute().with_suffix(".roster.json"))
+
+    def _learn(self, told: calls.Network) -> None:
+        """Clients that share it may each know less than another has told it."""
+        for asset in told["assets"]:
+            if asset["symbol"].upper() not in self._assets:
+                self._assets[asset["symbol"].upper()] = Asset(asset)
+                self.revision += 1
+        for it in told["pastMarkets"] + told["markets"]:
+            if not (market := self._by_key.get(it["key"])):
+                assets = self.asset(it["base"]), self.asset(it["quote"])
+                market = self._by_key[it["key"]] = Market(it, *assets)
+            if market.state != "delisted" and (
+                it["since"] >= market.since or it["state"] == "delisted"
+            ):
+                market.state, market.since = it["state"], it["since"]
+        by_name = {it.symbol.upper(): it for it in self._by_key.values()}
+        by_name |= {it.symbol.upper(): it for it in sorted(self._by_key.values(), key=_rank)}
+        self.revision += by_name != self._by_name
+        self._by_name = by_name
+
+    @property
+    def assets(self) -> list[Asset]:
+        return [*self._assets.values()]
+
+    @property
+    def markets(self) -> list[Market]:
+        return [*self._by_name.values()]
 
     def asset(self, symbol: str) -> Asset:
-        return _find("asset", symbol, self.assets.by_name)
+        return _find("asset", symbol, self._assets)
 
     def market(self, symbol: str) -> Market:
         """The one that has this symbol now, or this `Market.key`."""
-        if (key := _MARKET_KEY.fullmatch(symbol)) and int(key[1]) < 2**64:
-            return self.markets[int(key[1])]
-        return _find("market", symbol, self.markets.by_name)
+        return self._by_key.get(symbol) or _find("market", symbol, self._by_name)
 
     def markets_named(self, symbol: str) -> list[Market]:
-        """All that have had this symbol, oldest first, or the one with this key."""
-        if symbol == (last := self.market(symbol)).key:
-            return [last]
-        known = self.markets.by_number.values()
-        return sorted((it for it in known if it.symbol.upper() == last.symbol.upper()), key=_rank)
-
-    def message(self, domain: Domain, value: object) -> bytes:
-        """What is signed or hashed for `value`."""
-        return self.genesis.prefix(domain) + encode(value)
-
-    def citing(self, headers: Mapping[int, wire.Header | None]) -> tuple[tuple[int, int], ...]:
-        """A request's `seen`, from the newest header that is known of each group, in order (O8)."""
-        heights = ((group, it.height if it else 0) for group, it in headers.items())
-        marks = (
-            (_MARKED + group, int.from_bytes(self.digest(Domain.HEADER, it)[:4]))
-            for group, it in headers.items()
-            if it
-        )
-        return *heights, *marks
-
-    def digest(self, domain: Domain, value: object) -> bytes:
-        return digest(self.message(domain, value))
+        """All that have had this symbol, oldest first."""
+        name = self.market(symbol).symbol
+        return sorted((it for it in self._by_key.values() if it.symbol == name), key=_rank)
 
 
-def _rank(it: Market | wire.Listing) -> tuple[bool, int]:
-    return it.state is not wire.MarketState.DELISTED, it.since
-
-
-def _users_roster(network: str) -> Path:
-    state = Path(os.environ.get("XDG_STATE_HOME", ""))
-    state = state if state.is_absolute() else Path.home() / ".local/state"
-    return state / "harbourline" / f"{network}.roster.json"
+def _rank(it: Market) -> tuple[bool, int]:
+    return it.state != "delisted", it.since
 
 
 def _find(what: str, name: str, known: Mapping[str, T]) -> T:
-    found = known.get(name.strip().upper())
-    if found is None:
-        why = f"there is no {what} {name!r:.40}; try {', '.join(list(known)[:12])}"
-        raise UnknownName(why).about(name)
+    if (found := known.get(name.strip().upper())) is None:
+        raise UnknownName(f"there is no {what} {name!r:.40}; try {', '.join(list(known)[:12])}")
     return found

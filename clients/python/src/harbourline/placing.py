@@ -1,47 +1,42 @@
-"""An order's escrow receipt, which its own group writes in one commit."""
+"""An order whose receipt can be awaited before its answer."""
+
+from __future__ import annotations
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from typing import Any
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from contextlib import aclosing
+from typing import TYPE_CHECKING
 
-from . import records as r
-from .brokers import Brokers
-from .errors import Forged, HistoryEnds, Unavailable
-from .reading import Read
+from . import views
 from .results import Order, Receipt
-from .tasks import running
-from .wire import Id
 
-# A broker waits this long for a receipt to appear, before it says that it has none.
-_WAIT_MS = 2000
-
-
-async def read_receipt(brokers: Brokers, id: Id, wait_ms: int = 0) -> Receipt:
-    asset = brokers.network.assets[id.group]
-
-    def use(read: Read) -> Receipt:
-        for at, receipt in read.evidence.of(id.group, r.Escrowed):
-            if receipt.id == id:
-                amount = asset.amount.show(receipt.amount)
-                return Receipt(str(id), asset.symbol, amount, read.evidence.time(at))
-        raise Forged("the order's receipt is left out")
-
-    return await brokers.read(f"/v1/actions/{id}/receipt", {"wait_ms": wait_ms}, use)
+if TYPE_CHECKING:
+    from . import calls
 
 
 class Placing:
-    """An order on its way. Await `answer()` too, since only that raises the order's errors."""
+    """An order on its way. Await `answer()` too, since only that raises the order's errors.
+
+    `id` is set once it has been signed.
+    """
 
     def __init__(
-        self, brokers: Brokers, place: Callable[[Callable[[Id], None]], Awaitable[Order]]
+        self,
+        steps: AsyncGenerator[calls.Progress, None],
+        fetch_receipt: Callable[[str], Awaitable[Receipt]],
     ) -> None:
-        self._brokers, self._id, self._is_signed = brokers, list[Id](), asyncio.Event()
-        self._answer = asyncio.ensure_future(place(self._note_signed))
+        self.id: str | None = None
+        self._saved: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
+        self._answer, self._fetch_receipt = asyncio.create_task(self._follow(steps)), fetch_receipt
 
-    def _note_signed(self, id: Id) -> None:
-        self._id[:] = [id]
-        self._is_signed.set()
+    async def _follow(self, steps: AsyncGenerator[calls.Progress, None]) -> Order:
+        async with aclosing(steps):
+            while (step := await anext(steps))["step"] != "answered":
+                if step["step"] == "sent":
+                    self.id = step["id"]
+                else:
+                    self._saved.set_result(views.receipt(step["receipt"]))
+        return views.placed(step["order"])
 
     async def answer(self) -> Order:
         """What `create_order` gives or raises."""
@@ -53,17 +48,9 @@ class Placing:
         It may yet be refused, as a post-only order is that would take. If it ends with an error
         before a receipt is seen, this raises that error.
         """
-        async with running([self._await_receipt()]) as (looking,):
-            either: list[asyncio.Future[Any]] = [looking, self._answer]
-            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
-            if looking.done():
-                return looking.result()
+        either: list[asyncio.Future[Receipt] | asyncio.Task[Order]] = [self._saved, self._answer]
+        await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+        if self._saved.done():
+            return self._saved.result()
         # A retry's receipt is that of its first try.
-        return await read_receipt(self._brokers, Id.parse(self._answer.result().id))
-
-    async def _await_receipt(self) -> Receipt:
-        await self._is_signed.wait()
-        while True:
-            with suppress(HistoryEnds, Unavailable):
-                return await read_receipt(self._brokers, self._id[0], _WAIT_MS)
-            await asyncio.sleep(0.05)
+        return await self._fetch_receipt(self._answer.result().id)

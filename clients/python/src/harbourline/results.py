@@ -1,21 +1,16 @@
 """What calls take and return. Amounts are in each asset's own units, and times in milliseconds."""
 
 from collections.abc import Iterable
-from dataclasses import field
+from dataclasses import dataclass, field
 from decimal import Decimal
-from typing import Literal, NamedTuple, TypedDict, TypeVar, get_args
+from typing import Literal, NamedTuple, TypedDict, TypeVar
 
 from .network import Amount
-from .records import Record
-from .steps import FillCertificate
-from .wire import Reason, Side, TimeInForce, struct
+from .structs import struct
 
 T = TypeVar("T")
-SideName = Side | Literal["buy", "sell"]
+SideName = Literal["buy", "sell"]
 TimeInForceName = Literal["GTC", "IOC", "FOK", "PO"]
-TIME_IN_FORCE_NAMES: dict[TimeInForce, TimeInForceName] = dict(
-    zip(TimeInForce, get_args(TimeInForceName), strict=True)
-)
 
 
 @struct
@@ -28,17 +23,18 @@ class BrokerFee:
 
 @struct
 class OrderRequest:
-    """One order of a batch. With `full_size`, the fills of the order it replaces do not count.
+    """One order of a batch, as in `create_order`. With no `price` it is a market order.
 
-    With `first_tried`, the time of the first try under `client_id`, a retry is refused once that id
-    could have lapsed. A replacement that `inherits` the old order's client id is then found by it.
+    With `full_size`, the fills of the order it replaces do not count. With `first_tried`, the time
+    of the first try under `client_id`, a retry is refused once that id could have lapsed.
+    A replacement that `inherits` the old order's client id is then found by it.
     """
 
     symbol: str
     side: SideName
-    amount: Amount
-    price: Amount
-    time_in_force: TimeInForceName = "GTC"
+    amount: Amount | None = None
+    price: Amount | None = None
+    time_in_force: TimeInForceName | None = None
     expires_at: int | None = None
     replaces: str | None = None
     fee: BrokerFee | None = None
@@ -46,16 +42,29 @@ class OrderRequest:
     full_size: bool = False
     first_tried: int | None = None
     inherits: str | None = None
+    cost: Amount | None = None
+    slippage: Amount | float | None = None
 
 
 @struct
-class Unpriced(OrderRequest):
-    """Signed with a price of zero, so it cannot run, and does not use up its client id."""
+class CancelRequest:
+    id: str
 
 
 @struct
-class Unsized(OrderRequest):
-    """Its amount was read from the order that it replaces, so a reduction since then refuses it."""
+class ReduceRequest:
+    id: str
+    amount: Amount
+
+
+@struct
+class TransferRequest:
+    asset: str
+    amount: Amount
+    to: str
+    client_id: str | None = None
+    first_tried: int | None = None
+    memo: str | None = None
 
 
 class OrderChanges(TypedDict, total=False):
@@ -81,30 +90,49 @@ class Leg:
     offers: tuple[str, ...] = ()
 
 
+@dataclass(slots=True)
+class Certificate:
+    """The signed records of one or more fills. `verify_certificate` gives the trades in it."""
+
+    text: str = field(repr=False)
+
+
+@struct
+class FillTrade:
+    """A trade that a certificate proves. `side` is the taker's."""
+
+    id: str
+    symbol: str
+    side: SideName
+    price: Decimal
+    amount: Decimal
+    taker: str
+    maker: str
+
+
 @struct
 class Trade:
     """The account's side of a trade. `fee` is paid in `fee_asset`, on top of what the trade costs.
 
-    In a `Change`, `fee` is `None` if that is another asset. A trade from before format 5 has the
-    `timestamp` at which its base asset settled, or `None` if that is not at hand. Outside an
-    answer, `certificate` may be missing, and `cursor` is what to pass as `after` for later trades.
+    Outside an answer, `certificate` may be missing: `fetch_fill` gets it by `place`. In a list or a
+    watch, `cursor` is what to pass as `after` for later trades.
     """
 
     id: str
     fill: str
     order: str
     symbol: str
-    side: Side
+    side: SideName
     price: Decimal
     amount: Decimal
     cost: Decimal
     fee: Decimal | None
     fee_asset: str
     taker_or_maker: Literal["taker", "maker"]
-    timestamp: int | None
-    place: str
-    certificate: FillCertificate | None = field(compare=False)
-    cursor: str | None = None
+    timestamp: int
+    place: str = field(compare=False)
+    certificate: Certificate | None = field(compare=False)
+    cursor: str | None = field(default=None, compare=False)
 
 
 @struct
@@ -118,13 +146,12 @@ class Replaced:
 
 @struct
 class Totals:
-    """The sums over more trades than an answer carries. `places` are those of their fills."""
+    """The sums over more trades than an answer carries."""
 
     trades: int
     cost: Decimal
     fee: Decimal
     fee_asset: str
-    places: tuple[str, ...]
 
 
 @struct
@@ -139,13 +166,13 @@ class Order:
     A leg of a sweep has the sweep's id, and in `sweep` the symbols of all its legs.
     `replaced` is set if the order that it replaced had traded, and `cancelled_own` has the
     account's own offers that gave way to it and have closed. `ending_own` has those whose end could
-    not be learned in time. `reason` says why the rest of an order that never rests was released,
-    unless no more was offered. `market_key` names its market even once that has a successor.
+    not be learned in time. `reason` says why it ended short, such as `replaced`, unless no more
+    was offered. `market_key` names its market even once that has a successor.
     """
 
     id: str
     symbol: str
-    side: Side
+    side: SideName
     price: Decimal
     amount: Decimal
     filled: Decimal
@@ -164,23 +191,25 @@ class Order:
     cancelled_own: tuple[str, ...] = ()
     in_doubt: tuple[str, ...] = ()
     sweep: tuple[str, ...] = ()
-    reason: Reason | None = None
+    reason: str | None = None
     ending_own: tuple[str, ...] = ()
     market_key: str = ""
 
 
 @struct
 class BareOrder:
-    """A watch's word of an order that is older than kept history, and ended as the watch began.
+    """An order whose terms history no longer has, from a watch or from `resolve`.
 
-    Nothing kept has its terms. `symbol` is known from a trade, and `filled_lots` from a cancel.
+    `symbol` is known from a trade, and `filled_lots` from a cancel. `trades` came on arrival, and
+    only `resolve` gives them. With no `status` it has traded and is over, filled or not.
     """
 
     id: str
     symbol: str | None
-    status: Literal["open", "closed", "canceled"]
+    status: Literal["open", "closed", "canceled"] | None
     filled_lots: int | None
     as_of: int
+    trades: tuple[Trade, ...] = ()
 
 
 class Listed(list[T]):
@@ -268,12 +297,27 @@ class Balance:
 
 
 @struct
+class Payment:
+    id: str
+    sender: str
+    to: str
+    amount: Decimal
+    memo: str | None
+
+
+@struct
 class Change:
-    """All that one commit did to an account in one asset."""
+    """All that one commit did to an account in one asset.
+
+    `trades` are those that it paid for in this asset, so over all assets each comes once. `pooled`
+    sums up a flood of tiny payments to it. `orders` are those that were placed, filled or ended.
+    """
 
     balance: Balance
     trades: tuple[Trade, ...]
-    records: tuple[Record, ...]
+    payments: tuple[Payment, ...]
+    pooled: Decimal
+    orders: tuple[str, ...]
 
 
 @struct
@@ -302,7 +346,7 @@ class PublicTrade:
     id: str
     fill: str
     symbol: str
-    side: Side
+    side: SideName
     price: Decimal
     amount: Decimal
     timestamp: int
@@ -335,3 +379,76 @@ class Ticker:
     cost: Decimal
     whole: bool
     in_doubt: tuple[str, ...]
+
+
+@struct
+class Finished:
+    fill: str
+    order: str
+    lots: int
+
+
+class Stop(int):
+    """How many orders were closed. `finished` has what they still traded in fills under way."""
+
+    finished: tuple[Finished, ...]
+
+
+@struct
+class Fate:
+    """What an action's group knows of it. `refusal` is a reason, if the key may know it."""
+
+    state: Literal["not_yet", "never", "forgotten", "pending", "answered"]
+    is_open: bool = False
+    filled_lots: int = 0
+    refusal: str | None = None
+    is_in_doubt: bool = False
+
+
+@struct
+class Grant:
+    """A key's rights in one asset, as `Client.grant_key` names them."""
+
+    key: str
+    trade: bool
+    name_offers: bool
+    fee: BrokerFee | None
+    withdraw: bool
+    daily_limit: Decimal
+    transferred_today: Decimal
+    expires_at: int | None
+
+
+@struct
+class Claim:
+    """`place` counts from 1, by arrival. `result` is `queued`, `reserved`, or the refusal."""
+
+    place: int | None
+    fill: str
+    timestamp: int
+    result: str
+    amount: Decimal | None
+
+
+@struct
+class Proof:
+    """`holds` says whether the group kept the promise. `file` is for `harbourline verify`.
+
+    Only a proof of a limit has the trades' fees. `claimants_fills` are the fills in which the
+    claimant that was asked about asked for this offer. If the order had not ended, the proof
+    reaches only to the time `open_at`, and leaves out the fills `in_doubt`. Whoever may not read
+    the order's account gets a proof that `is_public`: it has prices and amounts in `tape` in place
+    of `trades`, and the limit is the group's word.
+    """
+
+    kind: Literal["limit", "claims", "cancel"]
+    order: str
+    holds: bool
+    trades: tuple[Trade, ...]
+    claims: tuple[Claim, ...]
+    claimants_fills: tuple[str, ...]
+    open_at: int | None
+    file: str = field(repr=False)
+    is_public: bool = False
+    tape: tuple[tuple[Decimal, Decimal], ...] = ()
+    in_doubt: tuple[str, ...] = ()

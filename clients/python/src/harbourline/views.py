@@ -1,196 +1,332 @@
-"""Turns verified records, in atoms, lots and ticks, into results in decimal amounts."""
+"""The core's results as this package's."""
 
-from dataclasses import replace
-from decimal import MAX_PREC, Decimal, localcontext
-from typing import Any, Literal
+from __future__ import annotations
 
-from . import records as r
-from . import wire
-from .facts import Answer
-from .network import Asset, Market, Network
+from decimal import MAX_PREC, Context, Decimal
+from typing import TYPE_CHECKING, Literal
+
+from .errors import HarbourlineError, HistoryAway, NotKept, OrderNotFound, from_core
+from .network import number
 from .results import (
-    TIME_IN_FORCE_NAMES,
     Balance,
+    BareOrder,
     BrokerFee,
+    Cancellation,
     Candle,
+    Certificate,
+    Change,
+    Claim,
+    Fate,
+    FillTrade,
+    Finished,
+    Grant,
+    Listed,
     Order,
     OrderBook,
+    Payment,
+    Proof,
     PublicTrade,
+    Receipt,
+    Reduction,
     Replaced,
+    Stop,
+    Swept,
+    T,
+    Ticker,
+    TimeInForceName,
     Totals,
     Trade,
 )
-from .trades import own_trades, trade_ids
-from .wire import Id, Limit
+
+if TYPE_CHECKING:
+    from . import calls
+
+Answer = Order | BareOrder | Swept | Cancellation | Reduction | str
+Outcome = Answer | HarbourlineError
+_ZERO, _EXACT = Decimal(0), Context(prec=MAX_PREC)
+TIME_IN_FORCE: dict[calls.TimeInForce | None, TimeInForceName] = {
+    "gtc": "GTC",
+    "ioc": "IOC",
+    "fok": "FOK",
+    "post_only": "PO",
+}
+_STATUS: dict[str, Literal["open", "closed", "canceled"]] = {
+    "pending": "open",
+    "resting": "open",
+    "filled": "closed",
+}
 
 
-def balance(
-    asset: Asset, held: r.Holding | r.Account, timestamp: int, in_doubt: tuple[str, ...] = ()
-) -> Balance:
-    free, used, total = map(
-        asset.amount.show, (held.free, held.escrowed, held.free + held.escrowed)
+def _fee(it: calls.Fee | None) -> BrokerFee | None:
+    return BrokerFee(it["to"].lower(), it["ppm"]) if it else None
+
+
+def trade(it: calls.Trade, certificate: Certificate | None = None) -> Trade:
+    fee, side = it["fee"], it["side"]
+    return Trade(
+        it["id"],
+        it["fill"],
+        it["order"],
+        it["market"],
+        side,
+        number(it["price"]),
+        number(it["amount"]),
+        number(it["cost"]),
+        number(fee["amount"]) if fee else None,
+        fee["asset"] if fee else it["market"].split("/")[side == "buy"],
+        it["role"],
+        it["time"],
+        it["place"] or "",
+        certificate,
+        it["cursor"],
     )
-    return Balance(asset.symbol, free, used, total, held.sequence, timestamp, in_doubt=in_doubt)
 
 
-def answered_trades(network: Network, answer: Answer, fee: wire.Fee | None) -> list[Trade]:
-    if not isinstance(answer.record, r.Completed):
-        return []
-    owner, rates = answer.record.owner, {}
-    for it in answer.trades():
-        rates[answer.id, network.markets[it.market].payer(it.side)] = fee.ppm if fee else 0
-    trades: list[Trade] = []
-    for at, fill in answer.fills.items():
-        trades += own_trades(network, owner, fill.terms, at, answer.settled.get(at), fill, rates)
-    return trades
+def answered_trades(it: calls.Placed) -> tuple[Trade, ...]:
+    certificate = Certificate(it["certificate"]) if it["trades"] else None
+    return tuple([trade(each, certificate) for each in it["trades"]])
 
 
-def order(
-    network: Network,
-    id: Id,
-    limit: Limit,
-    lots: tuple[int, int],
-    is_open: bool,
-    time: int,
-    as_of: int | None = None,
-    **rest: Any,
-) -> Order:
-    """`limit` is as it was signed. `lots` are what earlier orders count for, and its own fills."""
-    market, filled = network.markets[limit.market], sum(lots)
-    status: Literal["open", "closed", "canceled"] = (
-        "open" if is_open else "closed" if filled >= limit.lots else "canceled"
-    )
-    size = market.size.show
-    rest["counted"], rest["market_key"] = size(lots[0]), market.key
+def placed(it: calls.Placed) -> Order:
+    """The answer to an order in one market."""
+    filled, counted = number(it["filled"] or "0"), _ZERO
+    # Once its request is pruned, this much of its size is known.
+    amount = number(it["amount"]) if it["amount"] else filled + number(it["resting"] or "0")
+    replaced, totals = None, None
+    if it["counted"]:
+        filled = _EXACT.add(filled, counted := number(it["counted"]))
+    if old := it["replaced"]:
+        replaced = Replaced(old["id"], number(old["filled"]), number(old["inFlight"]))
+    if it["isPaged"] and (fee := it["fee"]):
+        cost = number(it["cost"] or "0")
+        totals = Totals(it["tradeCount"], cost, number(fee["amount"]), fee["asset"])
+    status = _STATUS.get(it["status"], "canceled")
     return Order(
-        str(id),
-        market.symbol,
-        limit.side,
-        market.price.show(limit.price),
-        size(limit.lots),
-        size(filled),
-        size(max(0, limit.lots - filled)),
+        it["id"],
+        it["market"] or "",
+        it["side"] or "buy",
+        number(it["price"] or "0"),
+        amount,
+        filled,
+        max(_EXACT.subtract(amount, filled), _ZERO),
+        "closed" if status == "canceled" and it["amount"] and filled >= amount else status,
+        it["placedAt"] or it["time"],
+        it["time"],
+        answered_trades(it),
+        it["clientId"],
+        TIME_IN_FORCE.get(it["timeInForce"]),
+        it["expiresAt"],
+        _fee(it["brokerFee"]),
+        counted,
+        replaced,
+        totals,
+        tuple(it["ownOffersCancelled"]),
+        (),
+        (),
+        it["reason"],
+        tuple(it["ownOffersEnding"]),
+        it["marketKey"] or "",
+    )
+
+
+def swept(it: calls.Placed) -> Swept:
+    own = tuple(it["ownOffersCancelled"]), tuple(it["ownOffersEnding"])
+    return Swept(answered_trades(it), it["id"], *own)
+
+
+def _is_sweep(it: calls.Placed) -> bool:
+    """No other order is a fok with no price, or trades in several markets."""
+    return not it["price"] and (
+        it["timeInForce"] == "fok" or bool(it["trades"] and not it["market"])
+    )
+
+
+def order(it: calls.Order) -> Order:
+    amount, filled = number(it["amount"]), number(it["filled"])
+    status = _STATUS.get(it["status"], "canceled")
+    left = number(it["remaining"]) if status == "open" else _EXACT.subtract(amount, filled)
+    return Order(
+        it["id"],
+        it["market"],
+        it["side"],
+        number(it["price"]),
+        amount,
+        filled,
+        max(left, _ZERO),
         status,
-        time,
-        as_of or time,
-        **rest,
+        it["placedAt"],
+        it["changedAt"],
+        tuple(map(trade, it["trades"])),
+        it["clientId"],
+        TIME_IN_FORCE.get(it["timeInForce"]),
+        it["expiresAt"],
+        _fee(it["brokerFee"]),
+        number(it["counted"]),
+        in_doubt=tuple(it["inDoubt"]),
+        sweep=tuple(it["sweep"]),
+        reason=it["reason"],
+        market_key=it["marketKey"],
     )
 
 
-def _options(action: wire.Place | wire.Take | wire.Sweep, client_id: str | None) -> dict[str, Any]:
-    options: dict[str, Any] = {"client_id": client_id, "fee": _broker_fee(action.fee)}
-    if not isinstance(action, wire.Place):
-        return options | {"time_in_force": "IOC" if isinstance(action, wire.Take) else "FOK"}
-    name = TIME_IN_FORCE_NAMES[action.tif]
-    return options | {"time_in_force": name, "expires_at": action.expires_at}
+def bare_order(it: calls.BareOrder) -> BareOrder:
+    status = _STATUS.get(it["status"], "canceled")
+    return BareOrder(it["id"], it["market"], status, it["filledLots"], it["changedAt"])
 
 
-def with_options(
-    order: Order, action: wire.Place | wire.Take | wire.Sweep, client_id: str | None
-) -> Order:
-    return replace(order, **_options(action, client_id))
+def cancellation(it: calls.TakenBack) -> Cancellation:
+    if not it["wasOpen"]:
+        raise OrderNotFound(f"{it['order']} is not an open order; it may have filled")
+    return Cancellation(it["order"], it["filledLots"], it["releasedLots"], it["time"])
 
 
-def placed(
-    network: Network,
-    answer: Answer,
-    action: wire.Place | wire.Take,
-    client_id: str | None,
-    placed_at: int,
-) -> Order:
-    """An order as its answer leaves it."""
-    if isinstance(answer.first_action, wire.Place | wire.Take):
-        action = answer.first_action
-    done, effects, size = answer.record, answer.effects, network.markets[action.limit.market].size
-    filled, resting = (done.filled, done.resting) if isinstance(done, r.Completed) else (0, 1)
-    reason = done.reason if isinstance(done, r.Completed) else None
-    old, lots = effects.replaced if effects else None, (answer.counted, filled)
-    return order(
-        network,
-        answer.id,
-        action.limit,
-        lots,
-        resting > 0,
-        placed_at,
-        answer.timestamp,
-        client_id=client_id,
-        fee=_broker_fee(action.fee),
-        time_in_force=TIME_IN_FORCE_NAMES[action.tif] if isinstance(action, wire.Place) else "IOC",
-        expires_at=action.expires_at if isinstance(action, wire.Place) else None,
-        trades=tuple(answered_trades(network, answer, action.fee)),
-        replaced=Replaced(str(old.order), size.show(old.filled), size.show(old.reserved))
-        if old
-        else None,
-        totals=_totals(network, answer, action.limit),
-        ending_own=answer.ending_own,
-        reason=reason,
-    )
+def taken_back(it: calls.TakenBack) -> Reduction | Cancellation:
+    if it["amount"] is None:
+        return cancellation(it)
+    sizes = (number(size or "0") for size in (it["filled"], it["released"]))
+    return Reduction(it["order"], number(it["amount"]), next(sizes), next(sizes), it["time"])
 
 
-def _totals(network: Network, answer: Answer, limit: Limit) -> Totals | None:
-    if not (answer.totals and isinstance(answer.record, r.Completed)):
-        return None
-    market, totals = network.markets[limit.market], answer.totals
-    paid, cost = network.assets[market.payer(limit.side)], market.quote.amount.show(totals.cost)
-    places = tuple(map(str, answer.record.fills[:-1]))
-    return Totals(totals.trades, cost, paid.amount.show(totals.fee), paid.symbol, places)
+def answer(it: calls.Answer) -> Answer:
+    """A transfer's, or that of a stop or setting, is its id."""
+    if it["kind"] == "placed":
+        if _is_sweep(it):
+            return swept(it)
+        if it["price"] is None:
+            status = None if it["status"] == "traded" else _STATUS.get(it["status"], "canceled")
+            return BareOrder(it["id"], it["market"], status, None, it["time"], answered_trades(it))
+        return placed(it)
+    return taken_back(it) if it["kind"] == "takenBack" else it["id"]
 
 
-def open_order(
-    network: Network, detail: r.OrderDetail, time: int, in_doubt: tuple[str, ...]
-) -> Order:
-    held, limit = detail.open, detail.open.limit
-    signed = Limit(limit.market, limit.side, limit.price, limit.lots + detail.counted)
-    return order(
-        network,
-        held.id,
-        signed,
-        (detail.counted, held.filled),
-        True,
-        detail.placed_at,
-        time,
-        client_id=detail.client_id,
-        time_in_force="PO" if detail.post_only else "GTC",
-        expires_at=held.expires_at,
-        fee=_broker_fee(detail.fee),
-        in_doubt=in_doubt,
-    )
+def outcome(it: calls.Outcome) -> Outcome:
+    try:
+        return answer(it["answer"]) if "answer" in it else from_core(it["error"])  # type: ignore[typeddict-item]
+    except OrderNotFound as error:
+        return error
 
 
-def _broker_fee(fee: wire.Fee | None) -> BrokerFee | None:
-    return BrokerFee(fee.to.hex(), fee.ppm) if fee else None
+def stop(it: calls.InEach) -> Stop:
+    done = Stop(sum(each["closed"] for each in it["answers"]))
+    done.finished = tuple(Finished(**fill) for each in it["answers"] for fill in each["finished"])
+    return done
 
 
-def order_book(
-    market: Market, bids: r.Book, asks: r.Book, time: int, in_doubt: tuple[str, ...]
-) -> OrderBook:
-    price, size = market.price.show, market.size.show
-    buys, sells = ([(price(x.price), size(x.lots)) for x in half.levels] for half in (bids, asks))
-    return OrderBook(market.symbol, buys, sells, (bids.sequence, asks.sequence), time, in_doubt)
+def receipt(it: calls.Receipt) -> Receipt:
+    return Receipt(it["id"], it["escrow"]["asset"], number(it["escrow"]["amount"]), it["time"])
 
 
-def public_trades(market: Market, depth: r.Depth, timestamp: int) -> list[PublicTrade]:
-    ids = list(trade_ids((trade.fill, market.number) for trade in depth.trades))
-    return [
-        PublicTrade(
-            id=ids[number],
-            fill=str(trade.fill),
-            symbol=market.symbol,
-            side=trade.taker_side,
-            price=market.price.show(trade.price),
-            amount=market.size.show(trade.lots),
-            timestamp=trade.time or timestamp,
-            place=str(trade.record),
-            sequence=depth.sequence,
-            cursor=f"{depth.sequence}-{number}",
+def fate(it: calls.Fate) -> Fate:
+    if it["fate"] == "answered":
+        return Fate("answered", it["isOpen"], it["filledLots"], it["refusal"])
+    if it["fate"] == "pending":
+        return Fate("pending", is_in_doubt=it["isInDoubt"])
+    return Fate("not_yet" if it["fate"] == "notYet" else it["fate"])
+
+
+def balance(it: calls.Balance, is_whole: bool = True, in_doubt: tuple[str, ...] = ()) -> Balance:
+    free, used, total = map(number, (it["free"], it["escrowed"], it["total"]))
+    return Balance(it["asset"], free, used, total, it["sequence"], it["time"], is_whole, in_doubt)
+
+
+def change(it: calls.Change, in_doubt: tuple[str, ...] = ()) -> Change:
+    payments = tuple(
+        Payment(
+            one["id"], one["from"].lower(), one["to"].lower(), number(one["amount"]), one["memo"]
         )
-        for number, trade in enumerate(depth.trades)
-    ]
+        for one in it["transfers"]
+    )
+    held, pooled = balance(it["balance"], in_doubt=in_doubt), number(it["pooled"] or "0")
+    return Change(held, tuple(map(trade, it["trades"])), payments, pooled, tuple(it["orders"]))
 
 
-def candle(start: int, trades: list[tuple[Decimal, Decimal]]) -> Candle:
-    """`trades` are prices and amounts, oldest first."""
-    prices = [price for price, _ in trades]
-    with localcontext(prec=MAX_PREC):
-        volume = sum((amount for _, amount in trades), Decimal(0))
-    return Candle(start, prices[0], max(prices), min(prices), prices[-1], volume)
+def book(it: calls.OrderBook) -> OrderBook:
+    bids, asks = (
+        [(number(level["price"]), number(level["amount"])) for level in half]
+        for half in (it["bids"], it["asks"])
+    )
+    sequences, doubts = (int(it["bidsSequence"]), int(it["asksSequence"])), tuple(it["inDoubt"])
+    return OrderBook(it["market"], bids, asks, sequences, it["time"], doubts, it["isConsistent"])
+
+
+def public_trade(it: calls.PublicTrade, in_doubt: tuple[str, ...] = ()) -> PublicTrade:
+    return PublicTrade(
+        it["id"],
+        it["fill"],
+        it["market"],
+        it["side"],
+        number(it["price"]),
+        number(it["amount"]),
+        it["time"],
+        it["place"],
+        int(it["sequence"]),
+        it["cursor"],
+        in_doubt,
+    )
+
+
+def candle(it: calls.Candle) -> Candle:
+    values = it["open"], it["high"], it["low"], it["close"], it["volume"]
+    return Candle(it["start"], *map(number, values))
+
+
+def ticker(it: calls.Ticker) -> Ticker:
+    last, day = number(it["last"]) if it["last"] else None, it["day"]
+    shown, cost = (candle(day), number(day["cost"])) if day else (None, _ZERO)
+    return Ticker(it["market"], it["time"], last, shown, cost, it["isWhole"], tuple(it["inDoubt"]))
+
+
+def grant(it: calls.Grant) -> Grant:
+    return Grant(
+        it["key"].lower(),
+        it["trade"],
+        it["nameOffers"],
+        _fee(it["fee"]),
+        it["withdraw"],
+        number(it["dailyLimit"]),
+        number(it["transferred"]),
+        it["expiresAt"],
+    )
+
+
+def claim(it: calls.Claim) -> Claim:
+    amount = number(it["amount"]) if it["amount"] else None
+    return Claim(it["place"], it["fill"], it["time"], it["result"], amount)
+
+
+def fill_trade(it: calls.FillTrade) -> FillTrade:
+    sizes, parties = map(number, (it["price"], it["amount"])), (it["taker"], it["maker"])
+    taker, maker = (account.lower() for account in parties)
+    return FillTrade(it["id"], it["market"], it["side"], next(sizes), next(sizes), taker, maker)
+
+
+def proof(kind: Literal["limit", "claims", "cancel"], it: calls.Proof) -> Proof:
+    return Proof(
+        kind,
+        it["id"] or "",
+        it["holds"],
+        tuple(map(trade, it["ownTrades"])),
+        tuple(claim(each) for each in it["claims"] if each["place"]),
+        tuple(it["claimantsFills"]),
+        it["openAt"],
+        it["file"],
+        it["account"] is None,
+        tuple((number(each["price"]), number(each["amount"])) for each in it["tape"]),
+        tuple(it["inDoubt"]),
+    )
+
+
+def listed(
+    rows: list[T],
+    page: calls.Orders | calls.Trades | calls.Tape | calls.Candles,
+    has_start: bool,
+    before: int | None = None,
+) -> Listed[T]:
+    """A list from some start must be whole. One of the latest rows ends where history does."""
+    found = Listed(rows, page["inDoubt"], page["isAway"], before, page["isPruned"])
+    if has_start and (found.pruned or found.history_away):
+        error = HistoryAway("only a member that is away may keep that history; ask again later")
+        end = error if found.history_away else NotKept("that history is no longer kept")
+        end.kept = found
+        raise end
+    return found

@@ -198,6 +198,39 @@ fn each_request_gets_the_reports_that_the_dictionary_allows() {
 }
 
 #[test]
+fn a_market_order_goes_by_size_or_cost_and_slips_no_further_than_asked() {
+    let network = Network::start();
+    let (mut maker, mut taker) = (network.log_on("bob"), network.log_on("alice"));
+    let at_market =
+        |name: &str, more: &str| format!("35=D|11={name}|55=BTC/EUR|54=1|{WHEN}|40=1|{more}");
+    taker.send(&at_market("empty", "38=1"));
+    taker.expect("11=empty|150=8|58=nothing is on offer");
+    for (name, price) in [("a", 1000), ("b", 1020), ("c", 1100)] {
+        maker.send(&order(name, SELL, "0.1", price));
+        maker.expect(&format!("11={name}|150=0"));
+    }
+    taker.send(&at_market("cost", "152=50.5"));
+    taker.expect("11=cost|150=0|40=2|44=1010|38=0.050|59=3");
+    taker.expect("11=cost|150=F|39=2|31=1000");
+    taker.send(&at_market("size", "38=1|211=500|836=1"));
+    taker.expect("11=size|150=0|44=1050");
+    taker.expect("11=size|150=F|31=1000|32=0.050");
+    taker.expect("11=size|150=F|31=1020");
+    taker.expect("11=size|150=4|14=0.150");
+    for (more, tag) in [
+        ("38=1|44=1000", 44),
+        ("38=1|152=5", 38),
+        ("152=0.5", 152),
+        ("38=1|59=1", 59),
+        ("38=1|211=50", 836),
+        ("38=1|211=-1|836=1", 211),
+    ] {
+        taker.send(&at_market("bad", more));
+        assert!(taker.expect("11=bad|150=8").get(58).starts_with(&format!("tag {tag}:")), "{more}");
+    }
+}
+
+#[test]
 fn no_fill_is_lost_or_reported_twice_when_either_side_is_killed() {
     const TRADES: usize = 600;
     let mut network = Network::start();

@@ -88,6 +88,8 @@ pub struct Broker {
     trial: Option<Trial>,
     strikes: u32,
     struck_at: Micros,
+    /// Until then it is remembered that it neither served nor denied what others had denied.
+    pub waited_out_until: Micros,
     /// Whether the caller named it, so that it stays in the pool.
     pub chosen: bool,
     /// The seat that it says it serves from, if it is reached by URL.
@@ -116,6 +118,7 @@ impl Broker {
             trial: None,
             strikes: 0,
             struck_at: 0,
+            waited_out_until: 0,
             chosen,
             claimed_seat: None,
             crowded: Vec::new(),
@@ -125,6 +128,11 @@ impl Broker {
 
     pub fn is_connected(&self) -> bool {
         !matches!(self.link, Link::Down { .. })
+    }
+
+    /// Whether two connections in a row have failed, and it has none now.
+    pub fn is_absent(&self) -> bool {
+        !matches!(self.link, Link::Up { .. }) && self.redial >= 4 * FIRST_REDIAL
     }
 
     pub fn is_on_first_dial(&self) -> bool {

@@ -168,7 +168,7 @@ impl Core {
         })
     }
 
-    fn put_off(&mut self, number: u64, wait: Micros) {
+    pub(super) fn put_off(&mut self, number: u64, wait: Micros) {
         let due = self.now.monotonic + wait;
         self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Until(due));
         self.jobs.timers.push(Reverse((due, number)));

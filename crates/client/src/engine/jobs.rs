@@ -178,6 +178,10 @@ pub struct Job {
     pub first_seal: Option<Arc<SignedSeal>>,
     /// When a cancel stops waiting for locks to seal it with.
     pub plain_from: Option<Micros>,
+    /// What enough URLs have said of it, while the others are heard out.
+    pub denial: Option<Excuse>,
+    /// How long its caller can wait for those.
+    pub hears_out_for: Option<Micros>,
 }
 
 impl Job {
@@ -282,6 +286,8 @@ impl Jobs {
             author: None,
             first_seal: None,
             plain_from: None,
+            denial: None,
+            hears_out_for: None,
         };
         self.table.insert(number, job);
         self.unplaced.push_back(number);

@@ -7,6 +7,7 @@ mod broker;
 mod citing;
 mod clock;
 mod delay;
+mod denials;
 mod feeds;
 mod formats;
 mod full_disk;
@@ -154,6 +155,10 @@ impl Core {
         self.config.roam && self.config.by_url.is_none()
     }
 
+    pub(crate) fn is_by_url(&self) -> bool {
+        self.config.by_url.is_some()
+    }
+
     /// Who holds a seat, as far as this client knows.
     pub fn member(&self, peer: PeerId) -> Option<harbourline_types::Member> {
         self.pool.member(peer).cloned()
@@ -254,7 +259,7 @@ impl Core {
         Ok(self.jobs.add(
             fetch.group,
             Work::Fetch(fetch, Purpose::Caller(options.tag)),
-            options.broker,
+            options.broker.map(|it| self.pool.stand_in(it, self.is_by_url())),
         ))
     }
 

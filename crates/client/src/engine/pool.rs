@@ -88,6 +88,12 @@ impl Pool {
         }
     }
 
+    /// Who is asked in a member's place `by_url`, so that to ask each of a group is to ask several brokers.
+    pub fn stand_in(&self, peer: PeerId, by_url: bool) -> PeerId {
+        let other = self.order.get(usize::from(peer.seat().0) % self.order.len().max(1));
+        other.filter(|_| by_url && !self.order.contains(&peer)).map_or(peer, |it| *it)
+    }
+
     pub fn member(&self, peer: PeerId) -> Option<&Member> {
         self.members.get(&peer)
     }

@@ -5,10 +5,13 @@
 
 use super::Core;
 use super::broker::Broker;
+use super::denials::{LOOK_EVERY, SLOW_WITNESS};
 use super::jobs::{Attempt, Body, Excuse, Job, Purpose, Wait, Work};
 use super::pace::{Effort, MS, SECOND};
 use crate::{Event, Ticket, Unserved};
-use harbourline_types::{ClientMessage, Micros, PeerId, Query, Read, Reason, Seat, SignedSeal};
+use harbourline_types::{
+    ClientMessage, GroupId, Micros, PeerId, Query, Read, Reason, Seat, SignedSeal,
+};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -33,6 +36,11 @@ fn called(
 ) -> SmallVec<[ClientMessage; 1]> {
     let word = seal.seal.ids.first().filter(|_| only_cancels).copied().map(ClientMessage::Cancels);
     word.into_iter().chain([form(seal)]).collect()
+}
+
+/// The groups of the brokers that have given `excuse`.
+fn givers(job: &Job, excuse: Excuse) -> SmallVec<[GroupId; 8]> {
+    job.attempts.iter().filter(|it| it.excuse == Some(excuse)).map(|it| it.peer.group()).collect()
 }
 
 impl Core {
@@ -92,7 +100,8 @@ impl Core {
         }
         let Some(job) = self.jobs.table.get_mut(&number) else { return true };
         let repeat = tried.iter().position(|other| *other == peer);
-        if let Some(old) = repeat.or((tried.len() == REMEMBERED_ATTEMPTS).then_some(0)) {
+        let is_full = tried.len() >= REMEMBERED_ATTEMPTS && job.denial.is_none();
+        if let Some(old) = repeat.or(is_full.then_some(0)) {
             job.attempts.remove(old);
         }
         job.attempts.push(Attempt { peer, session, at: now, excuse: None });
@@ -108,6 +117,7 @@ impl Core {
             && self.pool.iter().any(|(_, broker)| broker.is_sound());
         // The second broker may have failed with the first, so only later waits double.
         let wait = match job.sends {
+            _ if job.denial.is_some() => LOOK_EVERY,
             _ if on_trial => patience / 4,
             0 | 1 => self.jobs.patience.of_silence(job.work.effort()),
             later => patience << (later - 1).min(8),
@@ -258,9 +268,8 @@ impl Core {
     /// Gives the job its full patience, unless later ones were answered, and only by other brokers.
     fn wait_on(&mut self, number: u64) -> bool {
         let Some(job) = self.jobs.table.get_mut(&number) else { return false };
-        let Some(last) = job.attempts.last().filter(|last| last.excuse.is_none()) else {
-            return false;
-        };
+        let is_open = |last: &&Attempt| last.excuse.is_none() && job.denial.is_none();
+        let Some(last) = job.attempts.last().filter(is_open) else { return false };
         let due = last.at + self.jobs.patience.of(job.work.effort());
         let is_working = |broker: &Broker| broker.has_worked_since(last.at);
         let lags = self.pool.get(last.peer).is_none_or(|broker| {
@@ -400,19 +409,27 @@ impl Core {
         true
     }
 
-    /// Who else must be asked before `excuse` is believed. Each group may have a liar, so only two
-    /// brokers of one group include an honest one. Failing that, all that can be reached are asked.
+    /// Whether an honest broker has given `excuse`. Each group may have a liar, so that takes two of one
+    /// group. Nothing proves the group of a URL, so it takes more of those than there are groups.
+    fn has_honest_word(&self, job: &Job, excuse: Excuse) -> bool {
+        let groups = givers(job, excuse);
+        // An honest broker that is too old for some history calls itself busy.
+        let may_be_blind = matches!(job.work, Work::Fetch(..)) && excuse.is_overload();
+        groups.len() > self.genesis.groups().count() && !may_be_blind
+            || groups.iter().enumerate().any(|(at, group)| groups[..at].contains(group))
+    }
+
+    /// Who else must be asked before `excuse` is believed: failing an honest one, all within reach.
     pub(super) fn further_witness(&self, job: &Job, excuse: Excuse) -> Option<PeerId> {
-        let given = job.attempts.iter().filter(|attempt| attempt.excuse == Some(excuse));
-        let groups: SmallVec<[_; 8]> = given.map(|attempt| attempt.peer.group()).collect();
-        let has_pair = groups.iter().enumerate().any(|(at, group)| groups[..at].contains(group));
-        if has_pair || job.attempts.len() == REMEMBERED_ATTEMPTS {
+        if self.has_honest_word(job, excuse) || job.attempts.len() >= REMEMBERED_ATTEMPTS {
             return None;
         }
+        let groups = givers(job, excuse);
+        let urls = self.pool.iter().map(|it| it.0).filter(|_| self.is_by_url());
         let connected = || self.answering_brokers();
         let mates = Seat::ALL.map(|seat| PeerId::new(groups[0], seat));
         let candidates = connected().filter(|peer| groups.contains(&peer.group()));
-        candidates.chain(mates).chain(connected()).find(|peer| {
+        candidates.chain(mates).chain(connected()).chain(urls).find(|peer| {
             self.pool.may_reach(*peer, self.now.monotonic)
                 && job.attempts.iter().all(|attempt| attempt.peer != *peer)
         })
@@ -425,6 +442,7 @@ impl Core {
         let job = &self.jobs.table[&number];
         let excuses = || job.attempts.iter().filter_map(|attempt| attempt.excuse);
         let Some(last) = excuses().next_back() else { return false };
+        let last = job.denial.filter(|_| !last.is_denial()).unwrap_or(last);
         let agreed = |least: usize, count: usize| count >= least.min(self.pool.most_brokers());
         match (&job.work, last) {
             (Work::Request { .. }, _) if job.turned_away.is_some() => return false,
@@ -479,15 +497,35 @@ impl Core {
                     return false;
                 }
                 let ends_it = matches!(purpose, Purpose::Caller(_));
-                if let Some(peer) = self.further_witness(job, last).filter(|_| ends_it) {
+                let is_doubted = self.is_by_url()
+                    && !self.has_honest_word(job, last)
+                    && excuses().filter(|it| *it == last).count() < self.pool.most_brokers();
+                // Every walk back through history ends in a denial, so there an honest word is enough.
+                let needs_all =
+                    self.is_by_url() && last.is_denial() && (is_doubted || !why.ends_history());
+                let (purpose, group) = (*purpose, job.group);
+                let is_owed =
+                    |it: &Attempt| it.excuse != Some(last) && self.pool.holds(it.peer, it.session);
+                if ends_it && needs_all {
+                    if self.hears_out(number, last) {
+                        return true;
+                    }
+                } else if let Some(peer) = self.further_witness(job, last).filter(|_| ends_it) {
                     self.resend_to(number, peer);
                     return true;
+                } else if is_doubted
+                    && now < job.first_sent + SLOW_WITNESS
+                    && job.attempts.iter().any(is_owed)
+                {
+                    return false;
                 }
-                match *purpose {
+                // Callers skip pruned history for good.
+                let why = if is_doubted && why.ends_history() { Unserved::Away } else { why };
+                match purpose {
                     Purpose::Caller(tag) => self.reply(number, tag, Err(why)),
                     Purpose::Trace(_) => {}
                     Purpose::Search(by) if why.is_final() => {
-                        self.trace_each((by, job.group));
+                        self.trace_each((by, group));
                         return false;
                     }
                     _ => return false,

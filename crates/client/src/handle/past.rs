@@ -58,7 +58,8 @@ impl Client {
         seat: Option<Seat>,
     ) -> Result<Reply, Error> {
         self.request(move |core, now| {
-            let is_known = core.roams() && core.genesis().asset(fetch.group).is_some();
+            let has_choice = core.roams() || core.is_by_url();
+            let is_known = has_choice && core.genesis().asset(fetch.group).is_some();
             let broker = seat.filter(|_| is_known).map(|seat| PeerId::new(fetch.group, seat));
             core.fetch(now, fetch, Options { broker, ..Options::default() })
         })

@@ -123,12 +123,15 @@ impl Client {
         // It must cite its last revocation in each payer, and only a sweep's home could say that it lacks
         // nothing else (O5).
         let is_granted = trader.signer.is_some_and(|key| key != trader.owner);
+        let turn = self.turn;
         let lined_up = self.call(move |hub| {
             let now = hub.driver.now();
             let (core, mut needed, mut wanted) =
                 (hub.driver.core(), BTreeSet::new(), BTreeSet::new());
             for (action, options) in &mut actions {
-                options.sequence.get_or_insert_with(|| core.sequence(action));
+                options
+                    .sequence
+                    .get_or_insert_with(|| turn.unwrap_or_else(|| core.sequence(action)));
                 let home = admitting_group(core.genesis(), action, options.group).ok();
                 needed
                     .extend(home.filter(|home| action.reverses() || !core.knows_time(now, *home)));

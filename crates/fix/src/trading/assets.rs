@@ -10,7 +10,7 @@ use crate::tags::{
 };
 use crate::terms::{Cause, Refusal, Terms};
 use anyhow::Result;
-use harbourline_types::MarketId;
+use harbourline_types::{MarketId, Side, Ticks};
 use std::collections::BTreeSet;
 
 impl Trading {
@@ -35,6 +35,15 @@ impl Trading {
                     self.rumoured = wait_for(line.client.rumoured_market(symbol));
                 }
             }
+        }
+    }
+
+    /// The best price on offer to an order of `side`.
+    pub fn facing(&mut self, market: MarketId, side: Side) -> Result<Ticks, Refusal> {
+        let client = self.line().ok().map(|it| it.client);
+        match client.and_then(|it| self.symbols.best(it, (market, side.opposite()))) {
+            Some(best) => best.ok_or_else(|| Cause::Other.because("nothing is on offer")),
+            None => Err(Cause::Other.because("the book could not be read in time; try again")),
         }
     }
 

@@ -13,10 +13,11 @@ Settings are read at each call. A new `secret`, `account` or `genesis` ends the 
 - Sandbox mode needs a test network.
 - Every other setting and option raises `NotSupported`. That includes `session`, `urls`,
   `newUpdates = False`, `recvWindow` and `createMarketBuyOrderRequiresPrice`: an amount is never a
-  cost.
+  cost. Use `create_market_buy_order_with_cost`.
 
-An order's `params` are `timeInForce`, `postOnly`, `clientOrderId`, `expiresAt`, `firstTried` and
-`slippage`. A transfer's are `clientId`, `firstTried` and `memo`. Trades are paged with `after`.
+An order's `params` are `timeInForce`, `postOnly`, `clientOrderId`, `expiresAt`, `firstTried`,
+and for a market order `slippage` and `cost`. A transfer's are `clientId`, `firstTried` and `memo`.
+Trades are paged with `after`.
 
 - `fetch_order` finds an order by `clientOrderId` while it is open and for a day after. A cancel or
   an edit finds only an open one. After any of them has raised `OrderNotFound`, no order that is on

@@ -1,16 +1,16 @@
 """CCXT's unified calls, each over the verifying client. The sync and async classes share them."""
 
+from __future__ import annotations
+
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from fractions import Fraction
 from functools import partial
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import ccxt
 
-from ..client import is_delisted
 from ..errors import (
     AlreadyRan,
     BadRequest,
@@ -19,15 +19,13 @@ from ..errors import (
     HarbourlineError,
     HistoryAway,
     MayHaveRun,
-    OrderForgotten,
     OrderNotFound,
     OutcomeUnknown,
     Refused,
     Unavailable,
 )
 from ..keys import parse_key
-from ..listings import every_asset
-from ..network import Market, UnknownName
+from ..network import Market, text
 from ..results import (
     BareOrder,
     Cancellation,
@@ -37,9 +35,7 @@ from ..results import (
     OrderRequest,
     Reduction,
     Ticker,
-    Unpriced,
 )
-from ..wire import Reason, Side
 from . import freqtrade
 from .arguments import (
     ORDER_PARAMS,
@@ -53,9 +49,12 @@ from .arguments import (
 )
 from .connection import Connection
 from .errors import translated
-from .named_edits import NamedEdits, payer
+from .named_edits import NamedEdits
 from .settings import Settings
 from .structures import Json
+
+if TYPE_CHECKING:
+    from ..calls import NewOrder
 
 _LIMIT = 100
 _MOST_KNOWN = 50_000
@@ -64,9 +63,17 @@ _LOOK_UP_WITHIN = 1.0
 # The same once it has run, if the order was not open then.
 _SEARCH_WITHIN = 5.0
 _LOOK_UPS_AT_ONCE = 32
-_BETWEEN_LOOKS = 0.05
 _NEEDED = ("symbol", "type", "side", "amount")
 _NEEDS_AN_ID = "harbourline needs an order's id or its clientOrderId"
+
+
+def _is_delisted(result: object) -> bool:
+    return isinstance(result, Refused) and result.reason == "market_delisted"
+
+
+def _met_no_offer(order: Json, result: object) -> bool:
+    is_refused = isinstance(result, Refused) and result.reason == "not_enough_offered"
+    return is_refused and order["type"] == "market"
 
 
 def _check_entry(number: int, order: object) -> None:
@@ -83,7 +90,7 @@ class Calls(Connection):
         super().__init__(exchange, settings)
         # The open orders that were shown lately, whose terms a cancel's answer lacks.
         self._known: dict[str, Order] = {}
-        self._named_edits = NamedEdits(self._client)
+        self._named_edits = NamedEdits(self._client, self._key)
 
     def _orders(self, orders: Iterable[Order | BareOrder], type: str = "limit") -> list[Any]:
         shown = []
@@ -200,7 +207,9 @@ class Calls(Connection):
         elif name is None:
             raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
         else:
-            order = await self._signer.fetch_order_by_client_id(str(name), symbol)
+            order = await self._by_name(
+                name, self._signer.fetch_order_by_client_id(str(name), symbol)
+            )
         return self._orders([order])[0]
 
     async def fetch_open_orders(
@@ -268,10 +277,13 @@ class Calls(Connection):
 
     async def _place(self, orders: Sequence[Json]) -> list[Order | HarbourlineError]:
         """What a delisted market refuses is rounded anew, by the steps of its successor."""
-        results = await self._try(orders)
-        late = [n for n, result in enumerate(results) if is_delisted(result)]
-        if late:
+        revision, results = self._network.revision, await self._try(orders)
+        late = [n for n, result in enumerate(results) if _is_delisted(result)]
+        # A delisted market's book is empty.
+        unmet = [n for n, it in enumerate(results) if _met_no_offer(orders[n], it)]
+        if late or unmet:
             await self.reload()
+        if late := late + (unmet if self._network.revision != revision else []):
             # The others have run, so a size that does not fit the successor must not be raised.
             with suppress(ccxt.InvalidOrder, HarbourlineError):
                 for n, result in zip(late, await self._try([orders[n] for n in late]), strict=True):
@@ -279,99 +291,83 @@ class Calls(Connection):
         return results
 
     async def _try(self, orders: Sequence[Json]) -> list[Order | HarbourlineError]:
-        client = self._signer
-        requests = [await self._present_request(it) for it in orders]
-        results = await client._create(requests)
-        for n, (order, request, result) in enumerate(zip(orders, requests, results, strict=True)):
-            if order["type"] == "market" and isinstance(result, DuplicateId):
-                results[n] = await self._first_try(request, order["amount"], result)
-            elif type(result) is DuplicateId:
+        results = await self._send([await self._present_request(it) for it in orders])
+        for n, (order, result) in enumerate(zip(orders, results, strict=True)):
+            if type(result) is DuplicateId:
                 results[n] = await self._as_first_rounded(order, result)
-            elif isinstance(request, Unpriced) and isinstance(result, Refused):
-                is_new = result.reason is Reason.ZERO_AMOUNT
-                results[n] = Refused(result.id, Reason.NOT_ENOUGH_OFFERED) if is_new else result
         return results
 
-    async def _present_request(self, order: Json) -> OrderRequest:
+    async def _send(self, orders: list[NewOrder]) -> list[Order | HarbourlineError]:
+        barred = [await self._is_barred(it.get("clientId")) for it in orders]
+        if any(barred):
+            rest = [it for it, is_barred in zip(orders, barred, strict=True) if not is_barred]
+            others, why = iter(await self._send(rest) if rest else []), "a later call came first"
+            return [Refused("", "cancelled_first", why) if it else next(others) for it in barred]
+        if len(orders) != 1:
+            return await self._signer._create_all(orders)
+        try:
+            return [await self._signer._create(orders[0])]
+        except BadRequest:
+            raise
+        except HarbourlineError as error:
+            return [error]
+
+    async def _present_request(self, order: Json) -> NewOrder:
         """A first try may have fitted the finer steps of an earlier market."""
         market = self._market(order["symbol"])
         try:
-            return await self._request(market, order)
-        except BelowOneStep:
+            return self._request(market, order)
+        except BelowOneStep as error:
             name = order_options(order.get("params") or {}).get("client_id")
-            if name and market.since and order["side"] in ("buy", "sell"):
-                await self._signer._unless_held(name, market, Side(order["side"]))
+            may_be_retry = name and market.since and order["side"] in ("buy", "sell")
+            if may_be_retry and (
+                first := await self._named_edits.holder(str(name), market, order["side"])
+            ):
+                raise MayHaveRun(first, f"{first} may be this order's first try") from error
             raise
 
     async def _as_first_rounded(self, order: Json, used: DuplicateId) -> Order | HarbourlineError:
         """Its first try may have had the steps of an earlier market, where no order can now run."""
         for market in self._network.markets_named(order["symbol"])[-2::-1]:
             with suppress(ccxt.InvalidOrder):
-                (result,) = await self._signer._create([await self._request(market, order)])
-                if type(result) is not DuplicateId and not is_delisted(result):
+                (result,) = await self._send([self._request(market, order)])
+                if type(result) is not DuplicateId and not _is_delisted(result):
                     return result
         return used
 
-    async def _first_try(
-        self, retry: OrderRequest, amount: Any, used: DuplicateId
-    ) -> Order | HarbourlineError:
-        """A market order's limit follows the book, so its retry may differ in that alone.
-
-        Its `amount` is rounded as the first try's was, since a successor may have other steps.
-        """
-        terms = ("symbol", "side", "amount", "time_in_force")
-        retry = replace(retry, symbol=self._network.market(retry.symbol).symbol)
-        try:
-            async with asyncio.timeout(self.settings.timeout):
-                while True:
-                    first = await self._signer.fetch_order(used.first)
-                    steps = self._network.market(first.market_key).size
-                    retry = replace(retry, amount=rounded(steps, amount))
-                    if first.sweep or any(getattr(first, it) != getattr(retry, it) for it in terms):
-                        return used
-                    if first.status != "open":
-                        return first
-                    await asyncio.sleep(_BETWEEN_LOOKS)
-        except (OrderNotFound, OrderForgotten, ccxt.InvalidOrder):
-            return used
-        except (HarbourlineError, TimeoutError):
-            return used if isinstance(used, AlreadyRan) else MayHaveRun(used.first)
-
-    async def _request(self, market: Market, order: Json) -> OrderRequest:
-        type, side, amount, price = (
-            order["type"],
-            order["side"],
-            order["amount"],
-            order.get("price"),
-        )
-        given = accept(order.get("params"), *ORDER_PARAMS, "slippage")
+    def _request(self, market: Market, order: Json) -> NewOrder:
+        type, side, price = order["type"], order["side"], order.get("price")
+        given = accept(order.get("params"), *ORDER_PARAMS, "slippage", "cost")
         options = order_options({"timeInForce": "IOC" if type == "market" else "GTC"} | given)
-        kind = OrderRequest
-        if type == "market" and options["time_in_force"] in ("IOC", "FOK"):
-            with self._signer._preparing(payer(market, side), options.get("client_id")):
-                price = await self._bound(market, side, price, given.get("slippage"))
-            if price is None:
-                # Its own first try may have emptied the book, or be on its way. So the group gets
-                # an order that it must refuse. One that has expired would not bar that try (O9).
-                kind, price, options["expires_at"] = Unpriced, market.price.step, None
-        elif type != "limit":
+        options["fee"] = self.settings.fee
+        # Its symbol may pass to a successor meanwhile, whose steps these numbers do not follow.
+        request = partial(OrderRequest, market.key, side, **options)
+        if type == "limit":
+            if given.keys() & {"slippage", "cost"}:
+                raise ccxt.NotSupported(
+                    "harbourline takes slippage and cost only for a market order"
+                )
+            size = rounded(market.size, order["amount"])
+            return self._signer._new(request(size, rounded(market.price, price, up=side == "sell")))
+        if type != "market" or options["time_in_force"] not in ("IOC", "FOK"):
             raise ccxt.InvalidOrder(
                 "harbourline takes limit orders, and market orders that do not rest"
             )
-        elif "slippage" in given:
-            raise ccxt.NotSupported("harbourline takes slippage only for a market order")
-        size, limit = rounded(market.size, amount), rounded(market.price, price, up=side == "sell")
-        options["fee"] = self.settings.fee
-        # Its symbol may pass to a successor meanwhile, whose steps these numbers do not follow.
-        return kind(market.key, side, size, limit, **options)
+        request = partial(request, slippage=decimal(given.get("slippage", self.settings.slippage)))
+        if "cost" in given:
+            new = self._signer._new(request(cost=rounded(market.quote.amount, given["cost"])))
+        else:
+            new = self._signer._new(request(rounded(market.size, order["amount"])))
+        if price is not None:
+            new["near"] = text(rounded(market.price, price, up=side == "sell"))
+        new["needsOffers"] = True
+        return new
 
-    async def _bound(self, market: Market, side: Any, price: Any, slippage: Any) -> Fraction | None:
-        """A market order's limit: `price` or the best on offer, if any, plus the slippage."""
-        allowed = Fraction(decimal(self.settings.slippage if slippage is None else slippage))
-        price = await self._signer.fetch_best_price(market.symbol, side) if price is None else price
-        if price is None:
-            return None
-        return meant(market.price, price) * (1 + allowed if side == "buy" else 1 - allowed)
+    async def create_market_buy_order_with_cost(
+        self, symbol: str, cost: Any, params: Params = None
+    ) -> Any:
+        given = {**(params or {}), "cost": cost}
+        return await self.create_order(symbol, "market", "buy", None, None, given)
 
     async def edit_order(
         self,
@@ -404,23 +400,23 @@ class Calls(Connection):
                 return await self._named_edits.run_once(name, market, side, str(own), under)
             return await self._named_edits.run(name, market, side, (size, limit, changes), under)
 
-        return self._orders([await self._by_present_steps(symbol, edit)])[0]
+        editing = self._by_present_steps(symbol, edit)
+        return self._orders([await (editing if id else self._by_name(name, editing))])[0]
 
     async def _by_present_steps(self, symbol: str, call: Callable[[Market], Awaitable[Any]]) -> Any:
         """`call` signs for the market whose steps it rounds by, so a delisted one refuses it."""
         while True:
             try:
                 return await call(market := self._market(symbol))
-            except (BadRequest, Refused, OrderNotFound):
+            except (BadRequest, Refused, OrderNotFound) as error:
+                if isinstance(error, BadRequest):
+                    await self.reload()
                 if self._market(symbol).number == market.number:
                     raise
 
     async def _edit_under(self, terms: Any, changes: OrderChanges, old: str, name: str) -> Order:
-        client, named = self._signer, changes | OrderChanges(client_id=name)
-        with client._preparing(group := client._action_id(old).group, name):
-            if not await client._formats.is_behind(group):
-                named["inherits"] = changes["client_id"]
-        return await client.edit_order(old, *terms, **named)
+        named = changes | OrderChanges(client_id=name, inherits=changes["client_id"])
+        return await self._signer.edit_order(old, *terms, **named)
 
     async def reduce_order(self, id: str, symbol: str, amount: Any, params: Params = None) -> Any:
         """CCXT has no such call. Unlike an edit, it keeps the order's id and its place."""
@@ -430,9 +426,10 @@ class Calls(Connection):
             raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
         reduce = client.reduce_order if id else client.reduce_order_by_client_id
         terms = await self._terms([id] if id else [])
-        done = await self._by_present_steps(
+        reducing = self._by_present_steps(
             name, lambda market: reduce(id or str(own), market.key, rounded(market.size, amount))
         )
+        done = await (reducing if id else self._by_name(own, reducing))
         known = terms.get(done.id) or (await self._terms_of_closed({done.id})).get(done.id)
         if not isinstance(done, Reduction):
             return self._cancelled(done, known)
@@ -456,50 +453,22 @@ class Calls(Connection):
 
     async def _cancel(self, ids: Sequence[str]) -> list[Json | HarbourlineError]:
         """A bad id, such as the `None` of a rejected order, fails alone."""
-        client, bad = self._signer, dict[str, BadRequest]()
-        for id in ids:
-            try:
-                client._action_id(id)
-            except BadRequest as error:
-                bad[id] = error
-        if any(isinstance(it, UnknownName) for it in bad.values()):
-            return await self._cancel_in_newcomers(ids, bad)
-        good = [id for id in ids if id not in bad]
-        try:
-            terms = await self._terms(good)
-            results = await client.cancel_orders(good, return_errors=True)
-        except HarbourlineError as error:
-            return [bad.get(id, error) for id in ids]
+        terms = await self._terms(ids)
+        results = await self._signer.cancel_orders(ids, return_errors=True)
         closed = {it.id for it in results if isinstance(it, Cancellation)}
         terms |= await self._terms_of_closed(closed - terms.keys())
-        done = iter(results)
+        if not {it.market_key for it in terms.values()} <= self._network._by_key.keys():
+            with suppress(HarbourlineError, TimeoutError):
+                await asyncio.wait_for(self.reload(), _LOOK_UP_WITHIN)
         return [
             self._cancelled(it, terms.get(it.id)) if isinstance(it, Cancellation) else it
-            for it in [bad.get(id) or next(done) for id in ids]
+            for it in results
         ]
-
-    async def _cancel_in_newcomers(
-        self, ids: Sequence[str], strange: Mapping[str, BadRequest]
-    ) -> list[Json | HarbourlineError]:
-        """The `strange` ids may be of assets that have joined. The others do not wait to hear."""
-
-        async def once_learnt() -> Sequence[Json | HarbourlineError]:
-            try:
-                await every_asset(self._client._brokers)
-            except Unavailable as error:
-                return [error] * len(strange)
-            if len(self._network.assets) == assets:
-                return [*strange.values()]
-            return await self._cancel([*strange])
-
-        assets, known = len(self._network.assets), [id for id in ids if id not in strange]
-        first, later = await asyncio.gather(self._cancel(known), once_learnt())
-        done, by_id = iter(first), dict(zip(strange, later, strict=True))
-        return [by_id.get(id) or next(done) for id in ids]
 
     async def _cancel_named(self, name: str, symbol: str | None) -> list[Json | HarbourlineError]:
         try:
-            done = await self._signer.cancel_order_by_client_id(name, self._symbol(symbol))
+            cancel = self._signer.cancel_order_by_client_id(name, self._symbol(symbol))
+            done = await self._by_name(name, cancel)
         except HarbourlineError as error:
             return [error]
         return [self._cancelled(done, (await self._terms_of_closed({done.id})).get(done.id))]
@@ -528,7 +497,7 @@ class Calls(Connection):
         """The caller keeps them, since a watch may hear of the close before it does."""
         terms = {id: self._known[id] for id in ids if id in self._known}
         if unknown := [id for id in ids if id not in terms]:
-            with suppress(Unavailable, TimeoutError):
+            with suppress(BadRequest, Unavailable, TimeoutError):
                 async with asyncio.timeout(_LOOK_UP_WITHIN):
                     found = await self._signer.fetch_open_orders_by_id(unknown)
                     terms |= {order.id: order for order in found}
@@ -550,16 +519,21 @@ class Calls(Connection):
         return terms
 
     def _cancelled(self, done: Cancellation, order: Order | None) -> Any:
-        return self._show.cancellation(
-            done, (self._network.market(order.market_key), order) if order else None
-        )
+        with suppress(BadRequest):
+            if order:
+                return self._show.cancellation(
+                    done, (self._network.market(order.market_key), order)
+                )
+        return self._show.cancellation(done, None)
 
     async def cancel_all_orders(self, symbol: str | None = None, params: Params = None) -> Any:
         """The groups say how many orders they closed, and not which, so the list is empty."""
         accept(params)
         try:
             await self._signer.cancel_all_orders(symbol)
-        except UnknownName as error:
+        except BadRequest as error:
+            if symbol is None:
+                raise
             raise ccxt.BadSymbol(f"harbourline {error}") from None
         return []
 
@@ -574,8 +548,10 @@ class Calls(Connection):
         """To any account, for good. `fromAccount` is this one, by its key or as "spot"."""
         if fromAccount != "spot" and parse_key(fromAccount).hex() != self._signer.account:
             raise ccxt.BadRequest("harbourline transfers only from this account")
-        atoms = self._network.asset(code).amount
         given = accept(params, "clientId", "firstTried", "memo")
+        if code.upper() not in (it.symbol.upper() for it in self._network.assets):
+            await self.learn_markets()
+        atoms = self._network.asset(code).amount
         sum = atoms.show(
             atoms.count(meant(atoms, amount) if isinstance(amount, float) else decimal(amount))
         )

@@ -3,21 +3,39 @@
 import asyncio
 import copy
 import time
-from typing import Any
+from collections.abc import Awaitable
+from contextlib import suppress
+from contextvars import ContextVar
+from typing import Any, TypeVar
 
 import ccxt
 
-from ..client import Client
-from ..errors import HarbourlineError
+from ..client import Client, turn
+from ..errors import BadRequest, HarbourlineError, OrderNotFound, Unavailable
 from ..keys import Key, parse_key
-from ..listings import look_for, look_up
-from ..network import Market, Network, UnknownName
-from ..places import Begun
+from ..network import Market, Network
 from . import freqtrade
 from .settings import Settings
 from .structures import Json, Structures
 
 _SHORTEST_WAIT = 0.005
+# Seconds for which a call waits to hear what is listed, if it may not need that.
+_LOOK_WITHIN = 2.0
+
+
+class UnknownSymbol(ccxt.BadSymbol):  # type: ignore[misc]
+    def __init__(self, symbol: str, why: Exception) -> None:
+        super().__init__(f"harbourline {why}")
+        self.symbol = symbol
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return ccxt.BadSymbol, self.args
+
+
+T = TypeVar("T")
+# The calls by client id that began after the running call, each with whether it found no order.
+_Overtakers = list[tuple[str, asyncio.Future[bool]]]
+_overtakers = ContextVar[_Overtakers]("overtakers")
 
 
 class Connection:
@@ -38,6 +56,7 @@ class Connection:
         self._client = Client(self._network, settings.brokers, self._key, account=who.account)
         self._exchange, self._show = exchange, Structures(exchange)
         self._under_way, self._idle, self._next_turn = 0, asyncio.Event(), 0.0
+        self._overtakable: dict[int, _Overtakers] = {}
         self._idle.set()
         self._apply(settings)
         self._load_markets()
@@ -48,11 +67,16 @@ class Connection:
             self._load_markets()
         if (before := self.settings) is not settings:
             self._apply(settings)
+            if before.brokers != settings.brokers:
+                self._move_watches()
             if (before.fee, before.number) != (settings.fee, settings.number):
                 self._load_markets()
 
+    def _move_watches(self) -> None:
+        """Has them go on through the present brokers."""
+
     def _apply(self, settings: Settings) -> None:
-        if settings.wants_sandbox and not self._network.genesis.test_network:
+        if settings.wants_sandbox and not self._network.is_test:
             raise ccxt.NotSupported("harbourline has no sandbox but a test network's genesis file")
         if {name.lower() for name in settings.names} - {self._key.public, self._client.account}:
             raise ccxt.AuthenticationError(
@@ -61,7 +85,7 @@ class Connection:
         self._client.configure(settings.brokers, settings.timeout, settings.route)
         self._client.seal, self._client.quotes = settings.seal, settings.quotes
         follow_for = freqtrade.FOLLOW_SECONDS if freqtrade.is_running() else settings.timeout
-        self.settings, self._client._sender.follow_for = settings, follow_for
+        self.settings, self._client._follow_for = settings, follow_for
 
     async def learn_markets(self) -> None:
         """It raises if the groups do not say what is listed now."""
@@ -75,11 +99,14 @@ class Connection:
             self._has_looked = True
             await self.reload()
 
-    async def reload(self, lacking: BaseException | None = None) -> None:
-        """As `learn_markets`, but it raises only if that leaves a name `lacking`."""
-        await look_up(self._client._brokers, None)
-        if isinstance(lacking, UnknownName):
-            await look_for(self._client._brokers, lacking.market)
+    async def reload(self, lacking: str | None = None) -> None:
+        """As `learn_markets`, but it raises only if that leaves the name `lacking` in doubt."""
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(_LOOK_WITHIN):
+                await self._client.load_markets()
+        if lacking and lacking.strip().upper() not in map(str.upper, self._client.markets):
+            with suppress(BadRequest):
+                await self._client.fetch_best_price(lacking, "buy")
         self._load_markets()
 
     def _load_markets(self) -> None:
@@ -93,14 +120,41 @@ class Connection:
     def _currencies(self) -> Json:
         return {asset.symbol: self._show.currency(asset) for asset in self._network.assets}
 
-    def begin(self, call: str) -> Begun:
-        """Fixes a call's place, and keeps the client open until its `end`."""
+    def begin(self) -> None:
+        """Keeps the client open until the call's `end`."""
         self._under_way += 1
+        _overtakers.set(own := _Overtakers())
+        self._overtakable[id(own)] = own
         self._idle.clear()
-        return self._client._brokers.places.begin(call)
 
-    def end(self, begun: Begun) -> None:
-        self._client._brokers.places.end(begun)
+    async def _by_name(self, name: object, call: Awaitable[T]) -> T:
+        """If `call` finds no order, it bars each that was called for earlier and is still here."""
+        is_barred = asyncio.get_running_loop().create_future()
+        for others in self._overtakable.values():
+            others.append((str(name), is_barred))
+        try:
+            return await call
+        except OrderNotFound:
+            is_barred.set_result(True)
+            raise
+        finally:
+            if not is_barred.done():
+                is_barred.set_result(False)
+
+    async def _is_barred(self, name: str | None) -> bool:
+        return any([await asyncio.shield(it) for its, it in _overtakers.get() if its == name])
+
+    async def keep_place(self, call: str) -> None:
+        """Fixes the place among stops of a call that is about to wait. It lasts until its `end`."""
+        if not (turn.get() or call.startswith(("fetch", "watch"))):
+            client, core = self._client, self._client._core
+            turn.set(
+                (core, await client._reads.takeTurn({"isStop": call.startswith("cancel_all")}))
+            )
+
+    def end(self) -> None:
+        turn.set(None)
+        self._overtakable.pop(id(_overtakers.get()), None)
         self._under_way -= 1
         if not self._under_way:
             self._idle.set()
@@ -137,7 +191,7 @@ class Connection:
         try:
             return self._network.market(symbol)
         except HarbourlineError as error:
-            raise ccxt.BadSymbol(f"harbourline {error}") from error
+            raise UnknownSymbol(symbol, error) from error
 
     def _symbol(self, symbol: str | None) -> str | None:
         return None if symbol is None else self._market(symbol).symbol

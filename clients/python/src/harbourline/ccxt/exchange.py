@@ -24,6 +24,8 @@ _ALSO_HAS = (
 # These share requests when there are many, so each uses little of a broker's rate.
 _COSTS = dict.fromkeys(("create_order", "edit_order", "reduce_order", "cancel_order"), 0.025)
 
+# These may wait for other answers before they sign an order.
+_MAY_SIGN_AGAIN = "create_order", "create_orders", "edit_order"
 # What a forked process has of its parent's connections. Closing them would disturb the parent.
 INHERITED: list[object] = []
 
@@ -124,22 +126,26 @@ def delegate(kind: type[Calls], name: str) -> Callable[..., Coroutine[Any, Any, 
     async def call(self: Base, *arguments: Any, **keywords: Any) -> Any:
         try:
             calls = self._current()
-            begun = calls.begin(name)
+            calls.begin()
             try:
                 if wait := calls.take_turn(cost):
+                    await calls.keep_place(name)
                     await asyncio.sleep(wait)
                 if is_read:
                     await calls.look_once()
+                elif name in _MAY_SIGN_AGAIN:
+                    await calls.keep_place(name)
                 revision = calls._network.revision
                 try:
                     return await getattr(calls, name)(*arguments, **keywords)
                 except (ccxt.BadSymbol, BelowOneStep) as unknown:
-                    await calls.reload(unknown.__cause__)
+                    await calls.keep_place(name)
+                    await calls.reload(getattr(unknown, "symbol", None))
                     if calls._network.revision == revision:
                         raise
                 return await getattr(calls, name)(*arguments, **keywords)
             finally:
-                calls.end(begun)
+                calls.end()
         except HarbourlineError as error:
             raise translated(error) from error
 

@@ -63,6 +63,12 @@ class Feed(Generic[T]):
         self._batch.ready.clear()
         self._pump = asyncio.create_task(self._run())
 
+    def restart(self) -> None:
+        """Goes on from the last item, with a new stream."""
+        if self._pump:
+            self._pump.cancel()
+            self._pump = asyncio.create_task(self._run())
+
     async def close(self, why: str) -> None:
         if pump := self._pump:
             pump.cancel()

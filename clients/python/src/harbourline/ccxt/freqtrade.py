@@ -7,7 +7,6 @@ from fractions import Fraction
 
 from ..network import Asset
 from ..results import Balance, BrokerFee, Order, Trade
-from ..wire import Reason
 
 # It gives no client id, and takes an order that has timed out for one that was never placed.
 FOLLOW_SECONDS = 86_400
@@ -22,7 +21,7 @@ def status(order: Order) -> str:
 
     Other programs get `canceled`, since CCXT's own test of an order allows no other word.
     """
-    is_released = order.reason not in (None, Reason.CANCELLED_FIRST, Reason.STOPPED)
+    is_released = order.reason not in (None, "cancelled_first", "stopped", "replaced")
     has_lapsed = order.status == "canceled" and (
         is_released or order.time_in_force in ("IOC", "FOK")
     )

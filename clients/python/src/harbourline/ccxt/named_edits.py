@@ -13,8 +13,7 @@ from decimal import Decimal
 from functools import partial
 from typing import Any
 
-from ..brokers import EXPLAIN_AFTER, FIRST_PAUSE
-from ..client import Client, _terms_of
+from ..client import Client
 from ..errors import (
     DuplicateId,
     HarbourlineError,
@@ -25,17 +24,17 @@ from ..errors import (
     Refused,
     Unavailable,
 )
+from ..keys import Key
 from ..network import Market
-from ..order_history import OrderHistory
-from ..records import Pending
 from ..results import Order, OrderChanges
-from ..wire import Reason, Side
 from .unanswered import Unanswered
 
 # It gets the old order's id, and its own client id.
 Edit = Callable[[str, str], Awaitable[Order]]
 
 _MOST_RIVALS = 16
+# In seconds.
+_WAIT_FOR_OTHERS, _BETWEEN_LOOKS = 9.0, 0.05
 _OWN_ID = re.compile(r"edit of [0-9]+-[0-9]+-[0-9a-f]{32}")
 
 
@@ -44,7 +43,7 @@ def chosen_id(order: Order) -> str | None:
     return None if _OWN_ID.fullmatch(order.client_id or "") else order.client_id
 
 
-def payer(market: Market, side: Any) -> int:
+def _payer(market: Market, side: Any) -> int:
     return (market.quote if side == "buy" else market.base).group
 
 
@@ -61,14 +60,15 @@ def _may_come_from(order: Order, amount: Decimal | None, price: Decimal | None) 
 
 
 def _has_terms(order: Order, changes: OrderChanges) -> bool:
-    kept = _terms_of(order)
+    tif = order.time_in_force or "GTC"
+    kept = OrderChanges(time_in_force=tif, expires_at=order.expires_at, fee=order.fee)
     return all(changes.get(term, value) == value for term, value in kept.items())
 
 
 class NamedEdits:
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, key: Key) -> None:
         self._client = client
-        self._unanswered = Unanswered(client.network.id, client.account, client._sender._key.public)
+        self._unanswered = Unanswered(client.network.id, client.account, key.public)
 
     async def run(
         self,
@@ -79,7 +79,7 @@ class NamedEdits:
         edit: Edit,
     ) -> Order:
         """`wanted` is an amount, a price and the other terms."""
-        key, (amount, price, changes) = (payer(market, side), name), wanted
+        key, (amount, price, changes) = (_payer(market, side), name), wanted
         if not (old := self._unanswered.get(key)):
             old, resting = await self._find(name, market, side)
             if not resting or _may_come_from(resting, amount, price):
@@ -87,7 +87,7 @@ class NamedEdits:
                     last = await self._last_edited(old, market, side, is_open=bool(resting))
                 except HistoryEnds as error:
                     if not resting:
-                        raise MayHaveRun(old) from error
+                        raise MayHaveRun(old, f"{old} may have come from this edit") from error
                     # It may be a repeat. If not, the order is as it asks all the same.
                     if _has_terms(resting, changes):
                         return resting
@@ -103,15 +103,19 @@ class NamedEdits:
 
     async def run_once(self, name: str, market: Market, side: Any, own: str, edit: Edit) -> Order:
         """An edit with a client id of its `own`, which alone tells whether it is a repeat."""
-        client, resting = self._client, None
-        with client._preparing(payer(market, side), own), suppress(OrderNotFound):
-            old, resting = await self._find(name, market, side)
+        resting = None
+        try:
+            with suppress(OrderNotFound):
+                old, resting = await self._find(name, market, side)
+        except Unavailable as error:
+            await self._client._unless_under_way(own, error)
+            raise
         try:
             if resting:
                 return await self._edit_latest((name, market, side), old, lambda it: edit(it, own))
-            first = await client._holder(own, market, Side(side))
+            first = await self.holder(own, market, side)
         except OrderNotFound:
-            first = await client._holder(own, market, Side(side))
+            first = await self.holder(own, market, side)
         except DuplicateId as used:
             if type(used) is not DuplicateId:
                 raise
@@ -122,9 +126,9 @@ class NamedEdits:
         try:
             replaced = await self._replaced_by(first)
         except Unavailable as error:
-            raise MayHaveRun(first) from error
+            raise MayHaveRun(first, f"{first} may be this edit's first try") from error
         if not replaced:
-            raise DuplicateId(first)
+            raise DuplicateId(first, f"a different action, {first}, has this editId")
         return await edit(replaced, own)
 
     async def _edit_latest(
@@ -143,21 +147,20 @@ class NamedEdits:
         raise Unavailable(f"other edits of {name!r} kept coming first, and this one did not run")
 
     async def _replace(self, key: tuple[int, str], old: str, edit: Edit) -> Order:
-        (group, name), own_id = key, _id_for_edit_of(old)
+        name, own_id, is_repeat = key[1], _id_for_edit_of(old), self._unanswered.get(key) == old
         self._unanswered.set(key, old)
         try:
-            new = await self._after_rivals(name, group, own_id, partial(edit, old, own_id))
+            new = await self._after_rivals(name, partial(edit, old, own_id))
         except HarbourlineError as error:
-            # Neither of these tells what became of a try from before a restart.
-            if not isinstance(error, OutcomeUnknown | Unavailable):
+            if is_repeat and isinstance(error, Unavailable):
+                raise MayHaveRun(old, f"an earlier try may have replaced {old}: {error}") from error
+            if not isinstance(error, OutcomeUnknown | MayHaveRun):
                 self._unanswered.forget(key)
             raise
         self._unanswered.forget(key)
         return new
 
-    async def _after_rivals(
-        self, name: str, group: int, own_id: str, edit: Callable[[], Awaitable[Order]]
-    ) -> Order:
+    async def _after_rivals(self, name: str, edit: Callable[[], Awaitable[Order]]) -> Order:
         """An edit that holds the id may yet be refused. It ran if it still does once answered."""
         answered = None
         for _ in range(_MOST_RIVALS):
@@ -165,7 +168,7 @@ class NamedEdits:
                 return await edit()
             except Refused as refusal:
                 # Another edit came first, and was refused. The next try cites that refusal (O9).
-                if refusal.reason is Reason.REFUSED_MEANWHILE:
+                if refusal.reason == "refused_meanwhile":
                     continue
                 raise
             except DuplicateId as used:
@@ -174,20 +177,22 @@ class NamedEdits:
                 rival = used.first
             if rival == answered:
                 raise OrderNotFound(f"another edit has replaced {name!r} with {rival}")
-            with self._client._preparing(group, own_id):
-                await self._until_answered(answered := rival)
-        with self._client._preparing(group, own_id):
-            raise Unavailable(
-                f"other edits of {name!r} kept coming first, and this one did not run"
-            )
+            await self._until_decided(answered := rival)
+        raise Unavailable(f"other edits of {name!r} kept coming first, and this one did not run")
 
-    async def _until_answered(self, rival: str) -> None:
+    async def _until_decided(self, id: str) -> None:
         try:
-            async with asyncio.timeout(EXPLAIN_AFTER):
-                while isinstance(await self._client.fetch_fate(rival), Pending):  # noqa: ASYNC110
-                    await asyncio.sleep(FIRST_PAUSE)
+            async with asyncio.timeout(_WAIT_FOR_OTHERS):
+                while (await self._client.fetch_fate(id)).state in ("not_yet", "pending"):  # noqa: ASYNC110
+                    await asyncio.sleep(_BETWEEN_LOOKS)
         except TimeoutError:
-            raise Unavailable(f"the edit {rival} has no answer yet; this one did not run") from None
+            raise Unavailable(f"{id} has no answer yet, and this edit did not run") from None
+
+    async def holder(self, name: str, market: Market, side: Any, bars: bool = False) -> str | None:
+        """The action that has this client id. If none has, it `bars` any that is on its way."""
+        return await self._client._acts.fetchHolder(
+            {"clientId": name, "market": market.key, "side": side, "bars": bars}
+        )
 
     async def _find(self, name: str, market: Market, side: Any) -> tuple[str, Order | None]:
         """The id of the last order to have that client id, and the order if it is open."""
@@ -195,8 +200,8 @@ class NamedEdits:
             resting = await self._client.fetch_open_order(name, market.symbol)
             return resting.id, resting
         # It may be on its way, or between an edit's close and its placing.
-        if holder := await self._client._last_holder(name, market, Side(side)):
-            await self._client._until_decided(holder)
+        if holder := await self.holder(name, market, side, bars=True):
+            await self._until_decided(holder)
         with suppress(OrderNotFound):
             resting = await self._client.fetch_open_order(name, market.symbol)
             return resting.id, resting
@@ -209,14 +214,11 @@ class NamedEdits:
     ) -> str | None:
         """The order that was last edited under the name which `holder` has, if any."""
         # In format 6 the name stays with the order that was replaced.
-        if not is_open and await self._client._holder(_id_for_edit_of(holder), market, Side(side)):
+        if not is_open and await self.holder(_id_for_edit_of(holder), market, side):
             return holder
         with suppress(OrderNotFound):
             return await self._replaced_by(holder)
         return None
 
     async def _replaced_by(self, order: str) -> str | None:
-        client, id = self._client, self._client._action_id(order)
-        history = OrderHistory(client._brokers, client.network.assets[id.group], client._owner)
-        replaced = await history.replaced_by(id)
-        return None if replaced is None else str(replaced)
+        return await self._client._reads.fetchReplaced({"id": order})

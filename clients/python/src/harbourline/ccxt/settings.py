@@ -9,9 +9,9 @@ from typing import Any
 import ccxt
 import certifi
 
+from ..core import Route
 from ..results import BrokerFee
-from ..transport import Route
-from ..wire import struct
+from ..structs import struct
 
 _OPTIONS = {"genesis", "brokers", "account", "assets", "fee", "seal", "quotes", "slippage"}
 # CCXT's own entries, and those that hold whatever their value: no clock or nonce of ours counts.
@@ -191,7 +191,7 @@ def _route(exchange: Any) -> Route:
     agent = exchange.userAgent or exchange.user_agent
     named = {"User-Agent": agent} if isinstance(agent, str) else agent or {}
     headers, log = named | (exchange.headers or {}), exchange.log if exchange.verbose else None
-    return Route(proxy, socket_proxy, _tls(exchange), headers, log)
+    return Route(socket_proxy or proxy, _tls(exchange), headers, log)
 
 
 def _tls(exchange: Any) -> ssl.SSLContext | bool:

@@ -7,12 +7,12 @@ from dataclasses import replace
 from typing import Any, TypeVar
 
 from ..clock import Instant
-from ..listings import await_newcomers
-from ..results import Balance, Change, OrderBook, PublicTrade, Ticker, Trade
-from ..streams import merged
+from ..errors import HarbourlineError
+from ..results import Balance, BareOrder, Change, Order, OrderBook, PublicTrade, Ticker, Trade
 from .arguments import Params, accept
 from .calls import Calls
 from .feeds import Feed, Source
+from .merging import merged
 from .settings import Settings
 from .structures import Json
 
@@ -26,6 +26,7 @@ class Watches(Calls):
     def __init__(self, exchange: Any, settings: Settings) -> None:
         super().__init__(exchange, settings)
         self._feeds: dict[Hashable, Feed[Any]] = {}
+        self._moved: Instant | None = None
         # The `since` and `after` that each market's `watch_my_trades` was last given.
         self._starts: dict[str, _Start] = {}
         # Trades do not settle in order of time, so only the `since` that starts a feed drops any.
@@ -34,6 +35,11 @@ class Watches(Calls):
     async def retire(self, why: str) -> None:
         await asyncio.gather(*(feed.close(why) for feed in self._feeds.values()))
         await super().retire(why)
+
+    def _move_watches(self) -> None:
+        self._moved = Instant.now()
+        for feed in self._feeds.values():
+            feed.restart()
 
     async def _next(
         self,
@@ -84,7 +90,7 @@ class Watches(Calls):
                     yield daily
 
     async def _tickers(self, symbol: str) -> AsyncGenerator[Any, None]:
-        began = Instant.now()
+        began = self._client._core.now()
         book, daily = None, await self._daily(symbol)
         streams: list[AsyncGenerator[Any, None]] = [
             self._client.watch_order_book(symbol, 1),
@@ -103,15 +109,20 @@ class Watches(Calls):
         self, symbol: str, since: int | None = None, limit: int | None = None, params: Params = None
     ) -> Any:
         accept(params)
-        name, began = self._market(symbol).symbol, Instant.now()
-        after: int | None = None
+        name = self._market(symbol).symbol
+        began = None if ("trades", name) in self._feeds else self._client._core.now()
+        after: str | None = None
 
-        def passed(sequence: int) -> None:
+        async def trades(_: list[PublicTrade] | None) -> AsyncGenerator[list[PublicTrade], None]:
             nonlocal after
-            after = sequence
-
-        def trades(_: list[PublicTrade] | None) -> AsyncGenerator[list[PublicTrade], None]:
-            return self._client.watch_trades(name, after, began=began, passed=passed)
+            try:
+                async with aclosing(self._client.watch_trades(name, after, began=began)) as stream:
+                    async for batch in stream:
+                        after = batch[-1].cursor
+                        yield batch
+            except HarbourlineError as error:
+                after = error.resume or after
+                raise
 
         since = self._first_since.setdefault(("trades", name), since)
         batches = await self._next(("trades", name), trades)
@@ -126,25 +137,23 @@ class Watches(Calls):
     ) -> Any:
         """A call may give `since`, or a trade's cursor as `after`, to start in the past."""
         name, after = self._market(symbol).symbol, accept(params, "after").get("after")
-        began, start = Instant.now(), after
-
-        def passed(cursor: str) -> None:
-            nonlocal start
-            start = cursor
+        feed, before = self._feeds.get(("mine", name)), self._starts.get(name, (None, None))
+        moves = feed is not None and _moves(feed, before, (since, after))
+        began, start = self._client._core.now() if moves or not feed else None, after
 
         async def trades(_: Trade | None) -> AsyncGenerator[Trade, None]:
             nonlocal start
-            if start is None and since is None:
-                start = await self._reader.sequence_before(self._market(name).base.symbol, began)
-            elif start is None and since is not None:
-                start = await self._reader.sequence_before_trades(name, since)
-            async with aclosing(self._reader.watch_my_trades(name, start, passed=passed)) as stream:
-                async for trade in stream:
-                    start = trade.cursor
-                    yield trade
+            stream = self._reader.watch_my_trades(name, start, since=since, began=began)
+            try:
+                async with aclosing(stream):
+                    async for trade in stream:
+                        start = trade.cursor
+                        yield trade
+            except HarbourlineError as error:
+                start = error.resume or start
+                raise
 
-        feed, before = self._feeds.get(("mine", name)), self._starts.get(name, (None, None))
-        if feed and _moves(feed, before, (since, after)):
+        if feed and moves:
             feed.start_over(trades)
             self._first_since["mine", name] = since
         self._starts[name] = since, before[1] if after is None else after
@@ -161,7 +170,12 @@ class Watches(Calls):
         accept(params)
         name = self._symbol(symbol)
         since = self._first_since.setdefault(("orders", name), since)
-        orders = await self._next(("orders", name), lambda _: self._reader.watch_orders(name))
+
+        def changes(_: object) -> AsyncGenerator[Order | BareOrder, None]:
+            moved = self._moved if self._moved and self._moved.is_within(1000) else None
+            return self._reader.watch_orders(name, began=moved)
+
+        orders = await self._next(("orders", name), changes)
         return _from(since, self._orders(orders), "lastUpdateTimestamp")
 
     async def watch_balance(self, params: Params = None) -> Any:
@@ -187,10 +201,11 @@ class Watches(Calls):
 
     async def _other_balances(self, followed: list[str]) -> AsyncGenerator[None, None]:
         """Says when an asset has joined, and the key may read it."""
-        brokers, known = self._reader._brokers, [*map(self._network.asset, followed)]
         while True:
-            await await_newcomers(brokers, known)
             await asyncio.sleep(_ASK_AGAIN_AFTER)
+            known = (await self._reader._reads.fetchNetwork({}))["assets"]
+            if len(known) == len(followed):
+                continue
             if (await self._reader.fetch_balance()).keys() - followed:
                 yield None
 

@@ -1,0 +1,189 @@
+"""No broker that is silent, slow or odd decides a call. Each may lie about its seat."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, aclosing
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as Server
+from conftest import Dev, NewTrader
+from liar import (
+    Call,
+    Handler,
+    Liar,
+    after,
+    denying,
+    lying,
+    silence,
+)
+
+import harbourline as hl
+from harbourline._native import LARGEST_FRAME
+
+MARKET = "BTC/EUR"
+Brokers = Callable[..., Awaitable[list[str]]]
+
+
+@pytest.fixture
+async def brokers(dev: Dev) -> AsyncIterator[Brokers]:
+    """Makes one for each script: "down", "mute", or what it does with a fetch of history."""
+    async with AsyncExitStack() as stack:
+
+        async def make(*scripts: str | Handler) -> list[str]:
+            urls = []
+            for script in scripts:
+                liar = await stack.enter_async_context(lying(dev.urls[len(urls) % 12]))
+                urls.append(f"{dev.urls[0]}/{len(urls)}" if script == "down" else liar.url)
+                if script == "mute":
+                    liar.lie = lambda _: None
+                liar.instead["Account"] = denying(script) if isinstance(script, str) else script
+            return urls
+
+        yield make
+
+
+async def last_change(client: hl.Client) -> hl.Change:
+    async with aclosing(client.fetch_history("EUR")) as changes:
+        return await anext(changes)
+
+
+@pytest.mark.parametrize(
+    ("lie", "liars", "delay"),
+    [
+        *[(lie, 3, 3) for lie in ("private", "pruned", "away")],
+        *[("private", liars, 3) for liars in (2, 7, 15)],
+        ("private", 7, 0.2),
+        ("private", 2, 7),
+    ],
+)
+async def test_liars_do_not_outvote_a_slow_broker(
+    trader: NewTrader, brokers: Brokers, lie: str, liars: int, delay: float
+) -> None:
+    client = await trader(await brokers(*[lie] * liars, after(delay)))
+    for _ in range(2):
+        assert (await last_change(client)).balance.total == 100_000
+
+
+@pytest.mark.parametrize("failures", [1, 5])
+async def test_liars_do_not_outvote_a_broker_that_fails_at_first(
+    trader: NewTrader, brokers: Brokers, failures: int
+) -> None:
+    async def catch_up(call: Call) -> None:
+        calls.append(call)
+        await (
+            call.relay()
+            if calls[failures:]
+            else call.reply({"Busy": {"token": call.body["token"]}})
+        )
+
+    calls = list[Call]()
+    await last_change(await trader(await brokers("private", "private", catch_up)))
+
+
+@pytest.mark.parametrize("why", ["catching_up", "overloaded"])
+async def test_nor_one_that_fails_for_half_a_second(
+    trader: NewTrader, brokers: Brokers, why: str
+) -> None:
+    async def catch_up(call: Call) -> None:
+        times.append(time.monotonic())
+        await (call.relay() if times[-1] > times[0] + 0.5 else call.deny(why))
+
+    times = list[float]()
+    await last_change(await trader(await brokers("private", "private", catch_up)))
+
+
+@pytest.mark.parametrize(
+    ("deniers", "others", "error"),
+    [
+        (3, ["pruned"], hl.NotKept),
+        (12, [], hl.NotKept),
+        (7, ["down"], hl.NotKept),
+        (7, [silence], hl.NotKept),
+        (3, ["down"], hl.HistoryAway),
+        (3, ["mute"], hl.HistoryAway),
+        (3, [silence], hl.HistoryAway),
+        (3, ["away"], hl.HistoryAway),
+        (2, ["down"], hl.Unavailable),
+        (1, [silence] * 3, hl.Unavailable),
+        (0, ["down"], hl.Unavailable),
+    ],
+)
+async def test_history_is_called_pruned_only_on_an_honest_brokers_word(
+    trader: NewTrader, brokers: Brokers, deniers: int, others: list[str | Handler], error: type
+) -> None:
+    """Each of the three groups may have a liar."""
+    client = await trader(await brokers(*["pruned"] * deniers, *others), timeout=15)
+    with pytest.raises(hl.Unavailable) as raised:
+        await last_change(client)
+    assert raised.type is error
+
+
+async def test_a_silent_broker_does_not_hold_up_word_that_an_account_is_private(
+    trader: NewTrader, brokers: Brokers
+) -> None:
+    client = await trader(await brokers(*["private"] * 3, "mute"), timeout=3600)
+    with pytest.raises(hl.Private):
+        await asyncio.wait_for(last_change(client), 30)
+
+
+async def test_a_broker_that_ignores_a_question_is_waited_out_only_once(
+    trader: NewTrader, brokers: Brokers
+) -> None:
+    client = await trader(await brokers("private", "private", silence), timeout=10)
+    with pytest.raises(hl.Private):
+        await last_change(client)
+    client._set_timeout(3600)
+    with pytest.raises(hl.Private):
+        await asyncio.wait_for(last_change(client), 30)
+
+
+async def test_the_one_broker_that_answers_is_found(trader: NewTrader, brokers: Brokers) -> None:
+    await last_change(await trader(await brokers(*["mute"] * 12, Call.relay)))
+
+
+@pytest.mark.parametrize("path", ["redirect", "nonsense", "huge", "text"])
+async def test_a_redirect_or_nonsense_is_the_brokers_fault(dev: Dev, liar: Liar, path: str) -> None:
+    async def serve(request: web.Request) -> web.WebSocketResponse:
+        if path == "redirect":
+            raise web.HTTPFound(liar.url + "/v1/session")
+        await (socket := web.WebSocketResponse()).prepare(request)
+        size = LARGEST_FRAME + 1 if path == "huge" else 9
+        await (socket.send_str("{}") if path == "text" else socket.send_bytes(bytes(size)))
+        await socket.receive()
+        return socket
+
+    (app := web.Application()).add_routes([web.get("/v1/session", serve)])
+    async with (
+        Server(app) as odd,
+        hl.Reader(dev.network, [str(odd.make_url("")), dev.urls[0]]) as it,
+    ):
+        assert (await it.fetch_order_book(MARKET)).symbol == MARKET
+    assert liar.handshakes == []
+
+
+@pytest.mark.parametrize("tif", ["IOC", "PO"])
+async def test_a_cancel_waits_for_no_stuck_request_of_its_batch(
+    trader: NewTrader, liar: Liar, tif: hl.results.TimeInForceName
+) -> None:
+    async def only_cancels(call: Call) -> None:
+        if call.form != "Sealed":
+            await call.relay()
+
+    client = await trader([liar.url])
+    old = await client.create_order(MARKET, "limit", "buy", 1, 10)
+    liar.instead["request"] = only_cancels
+    orders = [hl.OrderRequest(MARKET, "buy", "0.001", 10, tif)] * 2048
+    batch = asyncio.ensure_future(client.batch([*orders, hl.CancelRequest(old.id)]))
+    async with asyncio.timeout(8):
+        while await client.fetch_open_orders_by_id([old.id]):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+    batch.cancel()
+
+
+async def test_orders_do_not_overtake_the_cancels_that_free_their_funds(trader: NewTrader) -> None:
+    client, asks = await trader(), [hl.OrderRequest(MARKET, "sell", "0.02", 9000, "PO")] * 100
+    cancels = [hl.CancelRequest(it.id) for it in await client.create_orders(asks)]
+    outcomes = await client.batch([*cancels, *asks])
+    assert [type(it) for it in outcomes] == [hl.Cancellation] * 100 + [hl.Order] * 100
