@@ -41,7 +41,6 @@ Nothing that matters has been fixed.
 - [A file whose commit was pruned before format 5 stops verifying after one handover](pruned-before-format-5-stops-verifying.md)
 - [A group that is cut off keeps its locks (KB16)](record-kb16-cut-off-keeps-locks.md)
 - [Retired keys of two groups deceive a new client in a partition](retired-keys-deceive-a-new-client.md)
-- [A sale that finds some lots may pass a saved bid](sale-may-pass-a-saved-bid.md)
 - [A broker with no seat does not serve the opening balances](seatless-broker-has-no-opening.md)
 - [A short cut has takers refused](short-cut-has-a-line-refused.md)
 - [An order that is cancelled while it waits for room is reported as overload](sim-cancelled-order-counts-as-overload.md)
@@ -101,6 +100,7 @@ It was reported, and breaks no promise.
 - [A cancel by client id bars a try in another market](named-cancel-bars-another-markets-try.md)
 - [Two doubts about transfers from older releases](old-transfer-ids-that-are-no-bug.md)
 - [Five passes that were argued to break no promise](passes-that-break-no-promise.md)
+- [A sale that finds some lots may pass a saved bid](sale-may-pass-a-saved-bid.md)
 - [Settlement asserts on terms from another group: no input found](settlement-of-hostile-terms.md)
 - [A slow denial, and fees for a closed reserve](two-leads-that-are-no-bugs.md)
 

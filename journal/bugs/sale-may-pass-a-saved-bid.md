@@ -1,5 +1,5 @@
 # A sale that finds some lots may pass a saved bid
 
-**Open.** It was found by reading, and has not been seen. Only a sale that finds nothing asks the sender whether a saved bid is on its way (D5). [Entry 1202](../1202-a-sale-ahead-of-saved-bids.md#not-examined) has the case.
+**No bug,** by two readings. [Entry 1202](../1202-a-sale-ahead-of-saved-bids.md#not-examined) feared it, since only a sale that finds nothing asks the sender (D5). But any other sale's picks go to the sender too, which refuses them all while it has answered a bid that the keeper has yet to run (`is_ahead_of`). A tester's 78 outages on real peers did not show it either.
 
-**Test.** None.
+**Test.** None aims at it.
