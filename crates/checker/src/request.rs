@@ -42,6 +42,7 @@ pub enum Extra {
     Inherits(String),
     AllAssets,
     SameAs([u8; 8]),
+    TryUnder(String),
 }
 
 impl Request {

@@ -111,6 +111,9 @@ pub struct Options {
     pub inherits: Option<ClientId>,
     /// For a cancel or reduction by client id alone: the order that first took that id must be this action.
     pub same_as: Option<harbourline_types::Fingerprint>,
+    /// For a bar alone: the client id of its order, whose date is then `first_tried`. The bar is refused
+    /// as [`Reason::RetryTooOld`] if another try may have run.
+    pub try_under: Option<ClientId>,
     /// For a transfer alone. It is in the payer's history and the payee's.
     pub memo: Option<harbourline_types::Memo>,
     /// With `admit_by`, gives the same action the same id each time. Random if unset. Seals and the
@@ -160,6 +163,7 @@ impl Options {
             .chain(self.kept_size.then_some(Extra::KeptSize))
             .chain(self.inherits.map(Extra::Inherits))
             .chain(self.same_as.map(Extra::SameAs))
+            .chain(self.try_under.map(Extra::TryUnder))
     }
 
     /// The default choices for an action on one asset.
@@ -224,8 +228,8 @@ pub enum Event {
     /// Two brokers have said that they are overloaded, of this action or of one just before. That
     /// is only their word, so its outcome still follows: an answer, or [`Outcome::NeverRan`] once a
     /// cancel has barred it or its admit-by time has passed. The client itself bars an order that it
-    /// signed. If that had come to rest after all, it stays. A request with
-    /// nothing but orders is not sent again; any other is.
+    /// signed. If that had come to rest after all, it stays. A request with nothing but orders is sent
+    /// again only if one of them may be a repeat under its client id; any other always is.
     Overloaded { id: ActionId, tag: u64, reason: Reason },
     /// The end of a wait for room. A `refusal` is the word of two brokers.
     Room { ticket: Ticket, refusal: Option<Reason> },
@@ -250,6 +254,9 @@ pub enum Outcome {
     /// Its group certifies that it has not run, and now never can. `hint` is the reason that a broker
     /// gave for not passing it on.
     NeverRan { proof: Arc<Proven>, hint: Option<Reason> },
+    /// This try has not run, and now never can, but an earlier one under its client id may have. The
+    /// answer's record is its group's refusal to bar it, as [`Reason::RetryTooOld`].
+    MayHaveRun(Box<Answer>),
     /// It is too old for the ledger to know, and the owner's complete history has no answer to it.
     /// So it placed, filled and moved nothing. A cancel-all, a switch or a change of keys leaves no
     /// answer there, and is safe to send again.

@@ -4,7 +4,7 @@ mod mock;
 
 use harbourline_client::{Config, Driver, Options, Outcome, Trader};
 use harbourline_types::{
-    Action, ActionId, GroupId, Order, PeerId, Query, Reason, TimeInForce::*, fixture,
+    Action, ActionId, GroupId, Order, PeerId, Query, Reason, Record, TimeInForce::*, fixture,
 };
 use mock::*;
 
@@ -171,15 +171,65 @@ fn an_order_that_can_rest_is_as_soon_certain_never_to_run() {
     }
 }
 
-/// See journal/bugs/named-order-waits-out-its-refusal.md.
-#[test]
-#[should_panic(expected = "it waits for its admit-by time")]
-fn known_issue_one_with_a_client_id_learns_its_refusal_late() {
-    let mut world = shedding();
+fn send_named(world: &mut World, action: Action) -> ActionId {
     let options = Options { client_id: Some(7.into()), ..Options::default() };
-    let id = world.send(&world.trader.clone(), order(Gtc), options);
-    world.run(10_000);
-    assert!(world.outcomes.contains_key(&id), "it waits for its admit-by time");
+    world.send(&world.trader.clone(), action, options)
+}
+
+#[test]
+fn one_with_a_client_id_learns_its_refusal_as_soon_and_for_one_bar() {
+    let edit = Order { replaces: Some(rival().order), ..Order::new(LIMIT, Gtc) };
+    for action in [order(Gtc), order(Ioc), Action::Place(edit)] {
+        let mut world = shedding();
+        world.brokers.ledger.requests.clear();
+        let id = send_named(&mut world, action);
+        world.run(200);
+        assert!(matches!(world.outcomes.get(&id), Some(Outcome::NeverRan { .. })));
+        let [bar] = &world.brokers.ledger.requests[..] else { panic!("more was sent") };
+        assert!(bar.actions.len() == 1 && bar.actions[0].1 == Action::bar(id));
+        assert_eq!((bar.extras_of(0).try_under(), world.core.pending()), (Some(&7.into()), 0));
+    }
+}
+
+/// An order that rests under a client id, and its repeat, which brokers have turned away for 3 s.
+fn repeating() -> (World, ActionId, ActionId) {
+    let mut world = shedding();
+    world.set_all(Manner::Honest);
+    let first = send_named(&mut world, order(Gtc));
+    world.run(200);
+    world.set_all(Manner::Shed);
+    let repeat = send_named(&mut world, order(Gtc));
+    world.run(3_000);
+    assert!(has_run(&world, first) && !world.outcomes.contains_key(&repeat));
+    (world, first, repeat)
+}
+
+#[test]
+fn a_repeat_that_is_turned_away_is_told_of_its_first_try_once_there_is_room() {
+    let (mut world, first, repeat) = repeating();
+    world.set_all(Manner::Honest);
+    world.run(2_500);
+    let Some(Outcome::Answered(answer)) = world.outcomes.get(&repeat) else { panic!() };
+    assert!(matches!(&answer.record, Record::Duplicate(it) if it.first == first && it.same));
+}
+
+#[test]
+fn a_repeat_that_never_finds_room_is_not_said_never_to_have_run() {
+    let (mut world, _, repeat) = repeating();
+    world.run(20_000);
+    let outcome = world.outcomes.get(&repeat);
+    assert!(matches!(outcome, Some(Outcome::MayHaveRun(it)) if it.id == repeat), "{outcome:?}");
+    assert_eq!(world.core.pending(), 0);
+}
+
+#[test]
+fn one_that_is_still_claiming_when_its_bar_comes_is_soon_answered() {
+    let mut world = shedding();
+    world.brokers.ledger.finds_pending = true;
+    world.set(0, Manner::Swallow);
+    let id = world.place(Ioc);
+    world.run(8_000);
+    assert!(has_run(&world, id) && !world.brokers.ledger.finds_pending);
 }
 
 #[test]
@@ -206,10 +256,19 @@ fn one_with_a_client_id_is_left_to_rest_as_its_repeats_will_say() {
 }
 
 #[test]
-fn one_that_may_have_been_sent_before_is_barred_only_by_its_owners_own_cancel() {
+fn one_whose_caller_has_chosen_its_id_is_barred_too() {
     let mut world = shedding();
     let options = Options { number: Some(1), ..Options::default() };
-    let order = world.send(&world.trader.clone(), Action::Place(Order::new(LIMIT, Gtc)), options);
+    let id = world.send(&world.trader.clone(), order(Gtc), options);
+    world.run(200);
+    assert!(matches!(world.outcomes.get(&id), Some(Outcome::NeverRan { .. })));
+}
+
+#[test]
+fn one_that_this_client_has_not_barred_is_ended_only_by_its_owners_own_cancel() {
+    let mut world = shedding();
+    world.brokers.ledger.refuses_next = Some(Reason::NotAuthorised);
+    let order = world.place(Gtc);
     world.run(200);
     for (trader, bars) in
         [(Trader::new(fixture::trader_key(9)), false), (world.trader.clone(), true)]

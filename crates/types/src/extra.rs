@@ -31,6 +31,9 @@ pub enum Extra {
     /// A cancel or reduction by client id stands for one by the id of a retry that never arrived. It
     /// takes back only the order that first took the client id, and only if that is the same action (O9).
     SameAs(Fingerprint),
+    /// The order that a bar names is a try under this client id. If another may have run under it, the
+    /// bar is refused. The bar's `FirstTried` is that order's (O17).
+    TryUnder(ClientId),
 }
 
 impl Extra {
@@ -51,6 +54,7 @@ impl Extra {
             Extra::Inherits(_) => 6,
             Extra::AllAssets => 7,
             Extra::SameAs(_) => 8,
+            Extra::TryUnder(_) => 9,
         }
     }
 }
@@ -95,6 +99,13 @@ impl<'a> Extras<'a> {
     pub fn same_as(self) -> Option<Fingerprint> {
         self.0.iter().find_map(|(_, extra)| match extra {
             Extra::SameAs(fingerprint) => Some(*fingerprint),
+            _ => None,
+        })
+    }
+
+    pub fn try_under(self) -> Option<&'a ClientId> {
+        self.0.iter().find_map(|(_, extra)| match extra {
+            Extra::TryUnder(id) => Some(id),
             _ => None,
         })
     }

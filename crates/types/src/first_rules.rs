@@ -48,7 +48,11 @@ impl Extra {
             | Extra::FirstTried(_)
             | Extra::Memo(_)
             | Extra::KeptSize => SIXTH,
-            Extra::Quote | Extra::Inherits(_) | Extra::AllAssets | Extra::SameAs(_) => Rules(7),
+            Extra::Quote
+            | Extra::Inherits(_)
+            | Extra::AllAssets
+            | Extra::SameAs(_)
+            | Extra::TryUnder(_) => Rules(7),
         }
     }
 }

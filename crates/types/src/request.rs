@@ -434,6 +434,7 @@ impl Request {
                 Extra::Memo(_) => matches!(action, Action::Transfer { .. }),
                 Extra::AllAssets => matches!(action, Action::CancelAllAfter { after_ms: Some(_) }),
                 Extra::SameAs(_) => action.named_order().is_some(),
+                Extra::TryUnder(_) => action.is_bar(),
                 Extra::Inherits(_) => matches!(action, Action::Place(it) if it.replaces.is_some()),
                 _ => true,
             })

@@ -51,6 +51,8 @@ pub(super) struct Signed {
     name: Option<Box<Name>>,
     /// The client id of the order that it takes back, as these rules and earlier ones would file it.
     takes_back: Option<Box<[Name; 2]>>,
+    /// The client id of the order that it bars.
+    try_under: Option<Box<Name>>,
     /// Of an order with a client id, its own. Of a cancel or reduction, the one that its order must have.
     fingerprint: Option<Fingerprint>,
     /// For how long after its end it surely keeps that.
@@ -371,6 +373,7 @@ impl Replay {
                     takes_back: action.named_order().map(|order| {
                         [self.rules, Rules(6)].map(|rules| name_by(rules, &order.client_id)).into()
                     }),
+                    try_under: extras.try_under().map(|text| name_by(self.rules, text).into()),
                     fingerprint: match name {
                         Some(_) if action.is_order() => Some(Fingerprint::of(action, extras)),
                         _ => extras.same_as(),
@@ -543,6 +546,9 @@ impl Replay {
         require!(is_its, Signed, "{id} is not this cancel");
         let rests = self.orders.get(&order).is_some_and(|o| o.owner == owner && o.rests());
         require!(only_bars || !rests, CancelIsFinal, "{order} stays in the book after its cancel");
+        let name = signed.try_under.filter(|_| matches!(fate, Fate::NotYet | Fate::Never));
+        let holder = name.and_then(|name| self.actions.client_ids.open_holder(&name));
+        require!(holder.is_none(), TrueRecords, "{id} misses the order that has its client id");
         if *fate == Fate::NotYet {
             self.actions.cancelled_first.insert((order, owner));
         }

@@ -1,18 +1,56 @@
 //! Makes the refusal of a signed order certain, long before its admit-by time.
 //!
-//! A broker that turns an order away may still pass it on. But it can be barred, in a way that leaves
-//! it alone if it has come to rest after all (O5, O17).
+//! A broker that turns an order away may still pass it on. So the client bars it, which leaves it alone
+//! if it has come after all (O17). The bar's answer decides what follows:
+//!
+//! - The order has not come, and no other has its client id: it never ran.
+//! - It has come: it gets its own answer.
+//! - It may be a repeat: it is sent again, to be told of the first try. It never ends as `NeverRan`.
 
 use super::Core;
-use super::jobs::{Body, Work};
-use crate::{Options, Outcome, Proven, Trader};
-use harbourline_types::{Account, Action, ActionId, Extra, Reason};
+use super::jobs::{Body, Job, Work};
+use super::resolve::Pending;
+use crate::{Answer, Options, Outcome, Proven, Trader};
+use harbourline_types::{Account, Action, ActionId, Fate, Reason, Record};
 use std::sync::Arc;
 
 /// Who signed a request in this program.
 pub struct Author {
     pub trader: Trader,
     pub hides_key: bool,
+}
+
+/// What a bar has found in its way.
+pub enum Unbarred {
+    /// The order has been admitted, and has no answer yet.
+    UnderWay,
+    /// Another try may have run under the order's client id, as the bar's refusal certifies.
+    MayBeRepeat(Box<Answer>),
+}
+
+/// What is next done for a request that has no answer.
+#[derive(PartialEq)]
+pub enum Sequel {
+    SendAgain,
+    AskFates,
+    /// More copies would add to the overload, and might trade at a price that is seconds old.
+    Wait,
+}
+
+impl Pending {
+    /// That a try never ran must not be taken for word of the order that it may repeat.
+    pub(super) fn in_view_of_bar(mut self, outcome: Outcome) -> Outcome {
+        match (outcome, self.unbarred.take()) {
+            (
+                Outcome::NeverRan { .. } | Outcome::Forgotten,
+                Some(Unbarred::MayBeRepeat(mut refusal)),
+            ) if let Some(signed) = self.signed() => {
+                (refusal.id, refusal.facts.signed) = (signed.id, Some(signed));
+                Outcome::MayHaveRun(refusal)
+            }
+            (outcome, _) => outcome,
+        }
+    }
 }
 
 impl Core {
@@ -25,8 +63,7 @@ impl Core {
         }
     }
 
-    /// Bars the orders of a request that was turned away for load. One that can rest is spared if it
-    /// may have been sent before, or has a client id, since its owner may be repeating it.
+    /// Bars the orders of a request that was turned away for load.
     pub(super) fn bar_orders(&mut self, number: u64) {
         let job = &self.jobs.table[&number];
         let (
@@ -37,21 +74,47 @@ impl Core {
         else {
             return;
         };
-        let orders =
-            signed.request.identified().filter(|(id, it)| it.is_order() && open.contains(id));
-        let (trader, options) =
-            (trader.clone(), Options { seal: *hides_key, ..Options::default() });
-        let named = signed.request.extras.iter().filter(|it| matches!(it.1, Extra::ClientId(_)));
-        let named = Vec::from_iter(named.map(|(at, _)| signed.request.id_at((*at).into())));
-        for (order, can_rest) in Vec::from_iter(orders.map(|(id, it)| (id, !it.only_takes()))) {
-            let is_new = self.actions.get(&order).is_some_and(|it| it.is_new);
-            let action = if can_rest { Action::bar(order) } else { Action::Cancel { order } };
-            if (!can_rest || is_new && !named.contains(&order))
-                && let Ok(bar) = self.submit(self.now, &trader, action, options)
+        let (signed, open, trader, seal) =
+            (signed.clone(), open.clone(), trader.clone(), *hides_key);
+        for (position, (order, action)) in signed.request.identified().enumerate() {
+            let extras = signed.request.extras_of(position);
+            let try_under = extras.client_id().copied();
+            let first_tried = try_under.and(extras.first_tried());
+            let options = Options { seal, try_under, first_tried, ..Options::default() };
+            if action.is_order()
+                && open.contains(&order)
+                && let Ok(bar) = self.submit(self.now, &trader, Action::bar(order), options)
                 && let Some(pending) = self.actions.get_mut(&bar)
             {
-                pending.is_unasked = true;
+                pending.bars = Some(order);
             }
+        }
+    }
+
+    /// Goes on with `order`, if this client's bar has ended in `outcome` and left it open.
+    pub(super) fn bar_ended(&mut self, order: ActionId, outcome: Outcome) {
+        let Outcome::Answered(answer) = outcome else { return };
+        let Some(pending) = self.actions.get_mut(&order) else { return };
+        pending.unbarred = Some(match answer.record {
+            Record::Refused { reason: Reason::RetryTooOld, .. } => Unbarred::MayBeRepeat(answer),
+            Record::NothingToCancel { fate: Fate::Pending { .. }, .. } => Unbarred::UnderWay,
+            _ => return,
+        });
+        pending.job().into_iter().for_each(|number| self.resend(number));
+    }
+
+    pub(super) fn sequel(&self, job: &Job) -> Sequel {
+        match &job.work {
+            Work::Request { open, body, .. } if job.turned_away.is_some() && body.only_trades() => {
+                let mut found =
+                    open.iter().filter_map(|id| self.actions.get(id)?.unbarred.as_ref());
+                match found.clone().any(|it| matches!(it, Unbarred::MayBeRepeat(_))) {
+                    true => Sequel::SendAgain,
+                    false if found.next().is_some() => Sequel::AskFates,
+                    false => Sequel::Wait,
+                }
+            }
+            _ => Sequel::SendAgain,
         }
     }
 

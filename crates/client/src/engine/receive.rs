@@ -244,7 +244,7 @@ impl Core {
                 Record::NothingToCancel { owner, order, fate, .. } if order.group == at.group => {
                     if *fate == Fate::NotYet {
                         self.learn_barred(*order, owner, proven);
-                    } else if self.actions.get(&id).is_some_and(|cancel| cancel.is_unasked) {
+                    } else if self.actions.get(&id).is_some_and(|cancel| cancel.bars.is_some()) {
                         self.learn_fate(peer, *order, (fate, proven), at_hand);
                     }
                     self.learn_answer(peer, id, *at, at_hand);

@@ -1,5 +1,6 @@
 //! From the first certified word on an action to its outcome.
 
+use super::barring::Unbarred;
 use super::jobs::{Purpose, Subject, Work};
 use super::receive::AtHand;
 use super::{Access, Core, Reader};
@@ -50,8 +51,10 @@ pub struct Pending {
     pub is_new: bool,
     /// Its group has said that its fill is in doubt.
     pub is_in_doubt: bool,
-    /// It is this client's own bar on an order, so it has no event.
-    pub is_unasked: bool,
+    /// It is this client's own bar on that order, so it has no event.
+    pub bars: Option<ActionId>,
+    /// Why this client's bar on it has not ended it.
+    pub unbarred: Option<Unbarred>,
     request: Option<(Arc<SignedRequest>, usize)>,
     pub reader: Option<Reader>,
     /// The token under which it waits for room, or once did.
@@ -67,7 +70,8 @@ impl Pending {
             tag: options.tag,
             is_new,
             is_in_doubt: false,
-            is_unasked: false,
+            bars: None,
+            unbarred: None,
             request: None,
             reader: None,
             wish: None,
@@ -78,6 +82,11 @@ impl Pending {
 
     pub fn sent_in(&mut self, job: u64, signed: Arc<SignedRequest>, position: usize) {
         (self.stage, self.request) = (Stage::Asking(job), Some((signed, position)));
+    }
+
+    /// What was signed for it, once that is so.
+    pub fn signed(&self) -> Option<Signed> {
+        self.request.as_ref().map(|(signed, at)| Signed::at(&signed.request, *at))
     }
 
     pub fn search(&self) -> Option<u64> {
@@ -91,13 +100,18 @@ impl Pending {
 
 impl Core {
     pub(super) fn finish(&mut self, id: ActionId, outcome: Outcome) {
-        if let Some(Pending { tag, is_unasked: false, .. }) = self.actions.remove(&id) {
-            self.events.push(Event::Outcome { id, tag, outcome });
+        let Some(pending) = self.actions.remove(&id) else { return };
+        match pending.bars {
+            Some(order) => self.bar_ended(order, outcome),
+            None => {
+                let (tag, outcome) = (pending.tag, pending.in_view_of_bar(outcome));
+                self.events.push(Event::Outcome { id, tag, outcome });
+            }
         }
     }
 
     pub(super) fn tell_overloaded(&mut self, id: ActionId, reason: Reason) {
-        let tag = self.actions.get(&id).filter(|it| !it.is_unasked).map(|pending| pending.tag);
+        let tag = self.actions.get(&id).filter(|it| it.bars.is_none()).map(|pending| pending.tag);
         self.events.extend(tag.map(|tag| Event::Overloaded { id, tag, reason }));
     }
 

@@ -4,6 +4,7 @@
 //! other copy may be chasing slowness that all brokers share, so it is paid from a budget.
 
 use super::Core;
+use super::barring::Sequel;
 use super::broker::Broker;
 use super::denials::{LOOK_EVERY, SLOW_WITNESS};
 use super::jobs::{Attempt, Body, Excuse, Job, Purpose, Wait, Work};
@@ -143,13 +144,10 @@ impl Core {
     }
 
     /// Whether the job is an order that was turned away, and whose fate is not yet worth asking.
-    /// More copies would add to the overload, and might trade at a price that is seconds old.
     fn awaits_admit_by(&mut self, number: u64) -> bool {
         let job = &self.jobs.table[&number];
         let open = match &job.work {
-            Work::Request { open, body, .. } if job.turned_away.is_some() && body.only_trades() => {
-                open
-            }
+            Work::Request { open, .. } if self.sequel(job) == Sequel::Wait => open,
             _ => return false,
         };
         let admit_by = open.iter().map(|id| id.admit_by).max().unwrap_or(0);
@@ -175,7 +173,8 @@ impl Core {
                 return called(job.only_cancels, seal.clone(), ClientMessage::Relay);
             }
             Work::Request { open, .. }
-                if job.sends > 0 && open.iter().all(|id| time > id.admit_by) =>
+                if job.sends > 0 && open.iter().all(|id| time > id.admit_by)
+                    || self.sequel(job) == Sequel::AskFates =>
             {
                 let open = open.clone();
                 let fate = |id| Read { id: self.question_id(group, None), query: Query::Fate(id) };

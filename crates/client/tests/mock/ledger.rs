@@ -18,9 +18,13 @@ pub struct Ledger {
     open: Vec<Vec<Record>>,
     pub answers: HashMap<ActionId, RecordRef>,
     offers: HashMap<ActionId, Lots>,
+    /// The resting order that has each client id.
+    named: HashMap<ClientId, ActionId>,
     pub late_fills: bool,
     /// Whether a cancel closes its order or is told its fate, and not refused.
     pub answers_cancels: bool,
+    /// The next bar is told that its order is still claiming.
+    pub finds_pending: bool,
     /// The time of the next trades, and what a read of the watermark says.
     pub trade_time: Option<Millis>,
     pub watermark: Watermark,
@@ -58,8 +62,10 @@ impl Ledger {
             open: vec![Vec::new(); groups],
             answers: HashMap::new(),
             offers: HashMap::new(),
+            named: HashMap::new(),
             late_fills: false,
             answers_cancels: false,
+            finds_pending: false,
             trade_time: None,
             watermark: Watermark { before: Millis::MAX, leads: Vec::new() },
             refuses_next: None,
@@ -183,6 +189,22 @@ impl Ledger {
                 _ if let Some(reason) = self.refuses_next.take() => {
                     Record::Refused { id, owner, reason }
                 }
+                _ if let Some(&first) = extras.client_id().and_then(|it| self.named.get(it)) => {
+                    let (same, fate, first_action) = (true, self.fate(first), None);
+                    Record::Duplicate(
+                        Duplicate { id, owner, first, same, fate, first_action }.into(),
+                    )
+                }
+                &Action::Reduce { order, .. }
+                    if extras.try_under().is_some_and(|it| self.named.contains_key(it))
+                        && self.fate(order) == Fate::NotYet =>
+                {
+                    Record::Refused { id, owner, reason: Reason::RetryTooOld }
+                }
+                &Action::Reduce { order, .. } if std::mem::take(&mut self.finds_pending) => {
+                    let fate = Fate::Pending { in_doubt: false };
+                    Record::NothingToCancel { id, owner, order, fate }
+                }
                 Action::Place(order) if order.tif == TimeInForce::Ioc => {
                     let fill = self.fill(Party { order: id, owner }, order.limit);
                     let (filled, fills) = (order.limit.lots, vec![fill]);
@@ -198,6 +220,7 @@ impl Ledger {
                 }
                 Action::Place(order) => {
                     self.offers.insert(id, order.limit.lots);
+                    self.named.extend(extras.client_id().map(|name| (*name, id)));
                     if self.late_fills {
                         said.push(self.fill(Party { order: id, owner }, order.limit));
                     }

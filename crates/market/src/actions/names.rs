@@ -170,6 +170,14 @@ impl Names {
             })
     }
 
+    /// Whether any order has `name`, or a trace shows that one may have had it.
+    pub fn may_have_order(&self, name: &Name, now: Millis) -> bool {
+        self.first_bearer(*name, now).is_some()
+            || self.heirs.all_called(*name).next().is_some()
+            || self.inherited.search(name).is_some_and(|over| now <= over.at + ORDER_ID_MS)
+            || self.traces.has(name, now)
+    }
+
     /// The ids that are held one by one, or may be, for a day.
     pub fn of_orders(&self) -> u64 {
         u64::from(self.open.len()) + self.orders.len() + self.traces.len()

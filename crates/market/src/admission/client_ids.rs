@@ -7,8 +7,8 @@ use crate::exchange::Exchange;
 use crate::rows::Term;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
-    Action, ClientId, Duplicate, Fate, Fingerprint, Millis, Output, Party, Reason, Record, Request,
-    SignedRequest,
+    Action, ActionId, ClientId, Duplicate, Fate, Fingerprint, Millis, Output, Party, Reason,
+    Record, Request, SignedRequest,
 };
 use std::sync::Arc;
 
@@ -36,6 +36,25 @@ impl Exchange {
         let (Actions { names, tries, .. }, key) = (&self.actions, (&party.order).into());
         let named = (!request.extras.is_empty()).then(|| names.open.of(&key)).flatten();
         named.map_or(Ok(()), |named| named.names().try_for_each(|name| tries.check(&name, request)))
+    }
+
+    /// Refuses a bar on a try that has not arrived, if that might have been answered as a repeat. So a
+    /// bar that succeeds shows that no order has the client id. It leaves other tries alone (O17).
+    pub(super) fn check_only_try(
+        &self,
+        order: &ActionId,
+        (request, position): (&Request, usize),
+    ) -> Verdict {
+        let extras = request.extras_of(position);
+        let has_not_come = |_: &_| matches!(self.fate(order), Fate::NotYet | Fate::Never);
+        let Some(text) = extras.try_under().filter(has_not_come) else { return Ok(()) };
+        let (namer, date) = (request.namer(), extras.first_tried());
+        let exact = (text.look() != text.as_str()).then(|| Name::exact(&namer, text.as_str()));
+        let mut names = [Name::new(&namer, text)].into_iter().chain(exact).map(Name::of_order);
+        let may_be_repeat = names.any(|name| self.actions.names.may_have_order(&name, self.cx.now))
+            || self.may_have_forgotten(Term::Day, date)
+            || self.may_be_in_range((request, text), date);
+        if may_be_repeat { Err(Reason::RetryTooOld) } else { Ok(()) }
     }
 
     /// An order that has expired is how a client asks who holds an id, so it is no try.
@@ -71,6 +90,8 @@ impl Exchange {
             Term::Minute => self.name_for_key(request, own, text),
         };
         let is_question = self.only_asks(asked) || asked.limits().all(|leg| leg.lots == 0);
+        let may_be_in_range =
+            || asked.is_order() && self.may_be_in_range((request, text), extras.first_tried());
         let heir =
             (is_question && asked.is_order()).then(|| names.heir(name, self.cx.now)).flatten();
         if let Some(first) = heir.map(|key| key.id(self.cx.group)) {
@@ -89,7 +110,7 @@ impl Exchange {
             let is_unsure = self.may_have_forgotten(term, extras.first_tried())
                 || asked.is_order()
                     && [own].iter().chain(&exact).any(|name| names.traces.has(name, self.cx.now))
-                || self.may_be_in_range(text, (request, position))
+                || may_be_in_range()
                 || names.heirs.all_called(name).next().is_some();
             if self.only_asks(asked) {
                 let reason = if is_unsure { Reason::RetryTooOld } else { Reason::Expired };
@@ -129,7 +150,7 @@ impl Exchange {
         let first_action = if same { None } else { self.find_restatement(asked, is_first) };
         same |= first_action.is_some();
         // No range bars an order with a fresh date, so the holder may have come after this one's first try.
-        if !same && !is_question && self.may_be_in_range(text, (request, position)) {
+        if !same && !is_question && may_be_in_range() {
             self.actions.tries.note_refusal_under(&self.cx, name, out.height());
             self.refuse(party, Reason::RetryTooOld, out);
             return false;
@@ -188,8 +209,12 @@ impl Exchange {
         held.unwrap_or_else(|| self.name_for_key(request, own, text))
     }
 
-    /// Whether the action is an order that may have run under this id, by a range.
-    fn may_be_in_range(&self, text: &ClientId, (request, position): (&Request, usize)) -> bool {
+    /// Whether an order with this `date` may have run under the signer's id `text`, by a range.
+    fn may_be_in_range(
+        &self,
+        (request, text): (&Request, &ClientId),
+        date: Option<Millis>,
+    ) -> bool {
         let (names, now) = (&self.actions.names, self.cx.now);
         let is_recent = |time: Millis| {
             !self.is_ahead(time, DATED_AHEAD_MS) && now + DATED_AHEAD_MS <= time + OTHER_ID_MS
@@ -202,10 +227,7 @@ impl Exchange {
             let places = [text.as_str(), &spelling].into_iter().flat_map(places);
             places.flatten().any(|id| names.ranges.may_have(id))
         };
-        names.ranges.are_any()
-            && request.actions[position].1.is_order()
-            && !request.extras_of(position).first_tried().is_some_and(is_recent)
-            && is_in_range()
+        names.ranges.are_any() && !date.is_some_and(is_recent) && is_in_range()
     }
 
     /// Settles how a new client id will be kept, and has that paid for if it must be (O13).

@@ -125,7 +125,10 @@ impl Exchange {
                 }
             }
             Action::Cancel { order } => self.cancel(party, order, out),
-            Action::Reduce { order, .. } if action.is_bar() => self.bar(party, order, out),
+            Action::Reduce { order, .. } if action.is_bar() => {
+                self.check_only_try(order, (request, position))?;
+                self.bar(party, order, out)
+            }
             Action::Reduce { order, market, lots } => {
                 self.reduce(party, (order, *market, *lots), request.signer, out)
             }

@@ -167,6 +167,22 @@ fn a_cancel_that_stands_for_a_retry_closes_another_action() {
 }
 
 #[test]
+fn a_bar_misses_the_order_that_its_try_repeats() {
+    let (mut s, ask) = (Script::new(2, 1), Action::Place(Order::new(sell(100, 2), Gtc)));
+    crate::client_ids::named(&mut s, 0, "ask", &ask);
+    let order = s.request(0, BASE, vec![ask]).id_at(0);
+    let bar = crate::bars::bar_on(&mut s, order, ("ask", None));
+    let bar = s.submit(0, &bar);
+    s.answer(bar);
+    let found = audit_of(s, |record| {
+        if let Record::Refused { id, owner, .. } = *record {
+            *record = Record::NothingToCancel { id, owner, order, fate: Fate::NotYet };
+        }
+    });
+    assert!(format!("{found:?}").contains("misses the order"), "{found:?}");
+}
+
+#[test]
 fn a_cancel_by_client_id_is_answered_for_another_order() {
     let owner = account(0);
     let found = audit_of_a_named_cancel(|id, order| Record::NothingToCancel {

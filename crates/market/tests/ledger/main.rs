@@ -5,6 +5,7 @@ mod admission;
 mod allowance;
 mod answers;
 mod audited;
+mod bars;
 mod candles;
 mod claims;
 mod client_ids;

@@ -70,7 +70,7 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
                     at.height >= proof.header().height
                         && matches!(record, Record::Refused { .. } | Record::Duplicate(_))
                 }),
-            Some(Outcome::NeverRan { .. }) => recorded.is_none(),
+            Some(Outcome::NeverRan { .. } | Outcome::MayHaveRun(_)) => recorded.is_none(),
             // That speaks only of its own try, and a plan may call for one id twice.
             Some(Outcome::NotSent(_)) => {
                 let was_sent = |it: &Sent| !matches!(it.ended, Some((_, Outcome::NotSent(_))));

@@ -271,6 +271,7 @@ impl Sender<'_> {
                         Some(Reason::OfferGone)
                     }
                     client::Outcome::NeverRan { hint, .. } => Some(hint.unwrap_or(Reason::TooLate)),
+                    client::Outcome::MayHaveRun(_) => Some(Reason::Overloaded),
                     client::Outcome::NotSent(reason) => {
                         return self.not_sent(id, tag, reason, now_us);
                     }
