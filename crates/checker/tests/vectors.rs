@@ -2,6 +2,7 @@
 
 use harbourline_checker::certificate::Certificate;
 use harbourline_checker::evidence::{Certified, Verifier};
+use harbourline_checker::request::Extra;
 use harbourline_checker::signing::{action_id, encode};
 use harbourline_checker::wire::{Bytes, Extract, Message, Record, Request, Step, Terms};
 use serde_json::Value;
@@ -50,6 +51,12 @@ fn requests_of_each_form_encode_as_they_decode() {
         assert_eq!(encode(&signed), encoded(vector));
         assert_eq!(vector["ids"][0], format!("{:?}", action_id(&signed.0)));
     }
+}
+
+#[test]
+fn the_client_id_of_a_barred_try_decodes() {
+    let extra = postcard::from_bytes(&encoded(&vectors()["try_under"]));
+    assert_eq!(extra, Ok(Extra::TryUnder("quote-17".into())));
 }
 
 #[test]
