@@ -33,4 +33,4 @@ The simulator fixes its orders' ids, so they had to be barred by force. At 3,000
 - The HTTP API holds no keys, so its callers send the cancel themselves. The page does not.
 - Python bars only a request that holds nothing but orders. It sends any other again.
 
-An order that can rest is now [only barred, and never cancelled](bugs/overload-cancels-an-order-that-rests.md).
+An order that can rest is now [only barred, and never cancelled](bugs/overload-cancels-an-order-that-rests.md), and [so is one with a client id](1420-a-bar-that-asks.md).

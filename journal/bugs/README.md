@@ -23,7 +23,6 @@ Nothing that matters has been fixed.
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
 - [A member that staged another time stays behind](member-with-another-time-stays-behind.md)
-- [A resting order with a client id learns its refusal only after 15 s](named-order-waits-out-its-refusal.md)
 - [A new client waits for groups that its action does not need](new-client-waits-for-half-of-the-groups.md)
 - [A group can change its members only 256 times](no-handover-after-the-256th.md)
 - [An offer trades for a while after its switch was due](offer-trades-after-its-switch.md)
@@ -494,6 +493,7 @@ A file may still note a small limit of its fix.
 - [A memo could change the direction of writing](memo-changes-direction.md)
 - [A halt had "3 of the 3" motions, and the market traded on](motion-dated-by-a-wrong-clock.md)
 - [Moving a member as the manual said convicted it](moved-member-is-convicted.md)
+- [A resting order with a client id learnt its refusal only after 15 s](named-order-waits-out-its-refusal.md)
 - [A member just above its reserve was never ready, and did not say why](never-ready-just-above-the-reserve.md)
 - [A new grant revived the requests that a revocation had barred](new-grant-revives-barred-request.md)
 - [A new retention deleted all history](new-retention-deletes-all-history.md)
