@@ -20,11 +20,13 @@ pub struct Arrival {
     pub fenced_through: u64,
     /// When it ceases to wait for what later entries could prolong, once it has found any such thing.
     pub gives_up_at: Option<Millis>,
+    /// Whether an earlier end, whose fence let it in, has come to wait for it.
+    pub is_awaited: bool,
 }
 
 impl Arrival {
     pub fn new(ticket: Ticket, entry: Entry, wait: Wait) -> Arrival {
-        Arrival { ticket, entry, wait, fenced_through: 0, gives_up_at: None }
+        Arrival { ticket, entry, wait, fenced_through: 0, gives_up_at: None, is_awaited: false }
     }
 }
 
@@ -36,6 +38,8 @@ struct Outlook {
     tied: Vec<Tied>,
     /// A held offer that it cannot pass: all that there is for it, or one that is far better than its price.
     held: Option<Slot>,
+    /// An earlier waiter whose held lots it may not pass.
+    holder: Option<u64>,
 }
 
 /// The one order that an end names.
@@ -81,11 +85,14 @@ impl Book {
         let may_wait = need.is_some()
             || self.ties_of_edited(&arrival).is_some()
             || self.may_be_held_up(&arrival, number);
-        let outlook =
-            may_wait.then(|| self.outlook(&arrival, number)).flatten().unwrap_or_default();
-        let Outlook { plan, tied, .. } = &outlook;
-        let mut needs =
-            Vec::from_iter(need.or_else(|| self.held_up_by(&arrival, &outlook, number)));
+        let has_turn = has_waited && need.is_none();
+        let outlook = may_wait
+            .then(|| self.outlook(&arrival, number, has_turn))
+            .flatten()
+            .unwrap_or_default();
+        let Outlook { plan, tied, holder, .. } = &outlook;
+        let first = need.or_else(|| self.held_up_by(&arrival, &outlook, number));
+        let mut needs = Vec::from_iter(first.or(holder.map(Need::Holder)));
         let edit_until = need.is_none().then(|| self.wait_of_edit(&mut arrival)).flatten();
         if let Some(until) = tied.iter().map(|tied| tied.until).chain(edit_until).min() {
             needs.extend([Need::Sweeps, Need::Time(until)]);
@@ -96,8 +103,8 @@ impl Book {
             );
         }
         // A plain order that held would take as of one moment and rest as of another. That is worth it only
-        // against a sweep, since anyone can send one that fails. Otherwise it only keeps ends waiting.
-        let holds = arrival.entry.is_end() || !tied.is_empty();
+        // while it waits for better lots, which later orders could prolong. Otherwise it only keeps ends waiting.
+        let holds = arrival.entry.is_end() || !tied.is_empty() || holder.is_some();
         if needs.is_empty() && plan.halt != Some(Halt::DeadOffers) {
             return self.apply(&arrival, number);
         } else if let Some(new) = arrival.entry.placing() {
@@ -268,7 +275,7 @@ impl Book {
             _ => return None,
         };
         let waiting = &self.state.waiting;
-        let could_ring = |need: &Need| matches!(*need, Need::Waiter(other) if other >= number);
+        let could_ring = |need: &Need| need.waiter().is_some_and(|other| other >= number);
         let is_clear =
             |holder: u64| waiting.get(holder).is_some_and(|it| !it.needs.iter().any(could_ring));
         let (holder, _) =
@@ -375,8 +382,8 @@ impl Book {
     }
 
     /// A replacement whose old order is waiting to be placed counts with its whole size, and one whose old
-    /// order will have gone does nothing.
-    fn outlook(&mut self, arrival: &Arrival, number: u64) -> Option<Outlook> {
+    /// order will have gone does nothing. Later orders give way to one that has waited and now `has_turn`.
+    fn outlook(&mut self, arrival: &Arrival, number: u64, has_turn: bool) -> Option<Outlook> {
         let Arrival { ticket, entry, .. } = arrival;
         let new = entry.placing()?;
         let follows = |subject| self.state.waiting.last_before(subject, number).is_some();
@@ -395,17 +402,25 @@ impl Book {
         let order = order.filter(|order| !self.is_dead(order))?;
         let named = new.named.as_slice();
         let mut plan = self.plan(&order, named, None);
+        if has_turn && self.state.down.is_none() && self.clear_way((&order, named), &plan, number) {
+            plan = self.plan(&order, named, None);
+        }
+        let is_refused = !self.can_take(&order) && !plan.takes.is_empty();
+        let holder = (self.state.down.is_none() && !is_refused)
+            .then(|| self.awaited_holder((&order, named), &plan, (number, arrival.is_awaited)))
+            .flatten();
         if !self.can_take(&order) || plan.halt == Some(Halt::DeadOffers) {
             (plan.takes, plan.left) = (Vec::new(), order.unpicked());
             return Some(Outlook {
                 held: self.held_before(&order, named, &plan),
+                holder,
                 plan,
                 ..Outlook::default()
             });
         }
         let tied = self.awaited_ties(&order, named, &plan, number);
         let held = self.held_before(&order, named, &plan);
-        Some(Outlook { plan, tied, held })
+        Some(Outlook { plan, tied, held, holder })
     }
 
     /// A held offer without which an order would end with nothing, or would trade or rest far away.
@@ -445,7 +460,7 @@ impl Book {
         }
     }
 
-    fn let_go(&mut self, number: u64, slots: &[Slot]) {
+    pub(crate) fn let_go(&mut self, number: u64, slots: &[Slot]) {
         for &slot in slots {
             if let Some(lots) = self.state.waiting.holds.remove(&(slot, number)) {
                 let is_dead = self.is_dead(&self.orders[slot]);

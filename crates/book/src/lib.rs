@@ -15,6 +15,7 @@ mod arriving;
 mod dead;
 mod ends;
 pub mod fitting;
+mod holders;
 mod order;
 mod orders;
 mod passing;

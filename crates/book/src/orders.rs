@@ -132,6 +132,11 @@ impl Orders {
     }
 
     /// Best first.
+    pub fn held(&self, side: Side) -> impl Iterator<Item = Slot> {
+        self.halves[side as usize].held.after(None).map(|(_, slot)| slot)
+    }
+
+    /// Best first.
     pub fn aside(&self, side: Side) -> impl Iterator<Item = Slot> {
         self.halves[side as usize].aside.after(None).map(|(_, slot)| slot)
     }

@@ -2,15 +2,15 @@
 //!
 //! Each is either due for a look, or parked under what it was last found to need. So none is
 //! looked at until that has happened. No ring can form (D10): an entry waits for a later one only while
-//! that waits for no entry, or for none that is as late as itself.
+//! that waits for no entry, or for none that is as late as itself, or for a holder that waits for none.
 
 use crate::arriving::Arrival;
 use crate::orders::Slot;
-use harbourline_types::book::Entry;
+use harbourline_types::book::{Entry, Ticket};
 use harbourline_types::{Account, ActionId, Lots, Millis, Side};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 const MOST_ORDERS: usize = 1024;
 
@@ -36,6 +36,17 @@ pub enum Need {
     Waiter(u64),
     /// That a sweep has ended, or an offer that one has picked, or that an offer is no longer aside.
     Sweeps,
+    /// That this waiter, whose held lots an order may not pass, has gone or waits for something else.
+    Holder(u64),
+}
+
+impl Need {
+    pub fn waiter(&self) -> Option<u64> {
+        match *self {
+            Need::Waiter(number) | Need::Holder(number) => Some(number),
+            Need::Time(_) | Need::Fence(_) | Need::Sweeps => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,7 +75,7 @@ pub struct Waiting {
 }
 
 impl Waiter {
-    fn is_order(&self) -> bool {
+    pub fn is_order(&self) -> bool {
         matches!(self.arrival.entry, Entry::Place { .. } | Entry::Sweep(_))
     }
 
@@ -93,6 +104,10 @@ impl Waiting {
         self.parked.extend(waiter.needs.iter().map(|need| (*need, number)));
         self.due.extend(waiter.needs.is_empty().then(|| waiter.turn(number)));
         self.orders += usize::from(waiter.is_order());
+        // These two wait for a later holder only for a time.
+        if !matches!(waiter.arrival.entry, Entry::Place { .. } | Entry::Restore { .. }) {
+            waiter.needs.iter().for_each(|need| self.note_awaited(number, *need));
+        }
         self.waiters.insert(number, waiter);
     }
 
@@ -102,6 +117,19 @@ impl Waiting {
         self.waiters.entry(number).and_modify(|waiter| waiter.needs.fill(need));
         if let Need::Waiter(_) = need {
             self.wake_range((Need::Waiter(number), 0)..=(Need::Waiter(number), number));
+            self.wake_between(Need::Holder(number), Need::Holder(number));
+        }
+        self.note_awaited(number, need);
+    }
+
+    /// A later order for which the end `number` comes to wait looks again at the holder that it waits for.
+    fn note_awaited(&mut self, number: u64, need: Need) {
+        if let Need::Waiter(later) = need
+            && let Some(waiter) = self.waiters.get_mut(&later).filter(|_| later > number)
+            && !std::mem::replace(&mut waiter.arrival.is_awaited, true)
+            && waiter.needs.iter().any(|need| matches!(need, Need::Holder(_)))
+        {
+            self.due.insert(waiter.turn(later));
         }
     }
 
@@ -124,6 +152,7 @@ impl Waiting {
         waiter.subjects.iter().for_each(|subject| _ = self.by_subject.remove(&(*subject, number)));
         self.orders -= usize::from(waiter.is_order());
         self.wake_between(Need::Waiter(number), Need::Waiter(number));
+        self.wake_between(Need::Holder(number), Need::Holder(number));
         Some(waiter)
     }
 
@@ -148,6 +177,20 @@ impl Waiting {
     pub fn holds_on(&self, slot: Slot) -> impl Iterator<Item = (u64, Lots)> {
         let holds = self.holds.range((slot, 0)..=(slot, u64::MAX)).rev();
         holds.map(|((_, number), lots)| (*number, *lots))
+    }
+
+    /// Those of them with these numbers, the earliest first.
+    pub fn holders(&self, slot: Slot, numbers: Range<u64>) -> impl Iterator<Item = u64> {
+        let holds = self.holds.range((slot, numbers.start)..(slot, numbers.end));
+        holds.map(|((_, holder), _)| *holder)
+    }
+
+    /// Makes an order due, and gives its ticket, its id and the offers that it is to let go of.
+    pub fn give_way(&mut self, number: u64) -> Option<(Ticket, ActionId, Vec<Slot>)> {
+        let waiter = self.waiters.get_mut(&number)?;
+        self.due.insert(waiter.turn(number));
+        let order = waiter.arrival.entry.placing()?.party.order;
+        Some((waiter.arrival.ticket, order, std::mem::take(&mut waiter.holding)))
     }
 
     pub fn wake(&mut self, fence: u64, now: Millis) {
@@ -190,7 +233,7 @@ impl Waiting {
     }
 
     /// The first due order that has a right to lots which have come back. Ends ahead of it run first, so it
-    /// looks past a few of those. A plain order has that right only against sweeps: it holds nothing
+    /// looks past a few of those. A plain order has that right only against sweeps and holders: it holds nothing
     /// otherwise, and so runs at one moment, behind all that have rested meanwhile.
     pub fn first_due_order(&self) -> Option<u64> {
         let due = self.due.iter().take(MOST_ORDERS);
@@ -198,7 +241,8 @@ impl Waiting {
         let mut orders =
             due.filter(|(_, it)| it.is_order() || it.arrival.entry.placing().is_some()).peekable();
         let is_plain = matches!(orders.peek()?.1.arrival.entry, Entry::Place { .. });
-        let found = orders.find(|(_, it)| !is_plain || it.needs.contains(&Need::Sweeps));
+        let has_right = |need: &Need| matches!(need, Need::Sweeps | Need::Holder(_));
+        let found = orders.find(|(_, it)| !is_plain || it.needs.iter().any(has_right));
         found.map(|(number, _)| number)
     }
 

@@ -77,7 +77,7 @@ pub enum GenesisCommand {
     /// 15 digits.
     ///
     /// Cancels wait for their market's other group. A market in the spec may add a least wait, `cancel_delay_ms`, of
-    /// up to 1000, or turn both off with 0. A `timings` table may set any timer that
+    /// up to 1000. A `timings` table may set any timer that
     /// genesis.json lists, up to a day. `handover_gap_ms` must be at least 5000, or 0 for a trial. A shorter one
     /// also shortens the partition that clients outlast.
     ///

@@ -7,7 +7,7 @@ use crate::Map;
 use harbourline_types::book::{Ending, FOK_SHARE, LARGE_FOK, Pick, Replacing, Ruling, Stop};
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{
-    Account, ActionId, CloseCause, KeyMark, Lots, Millis, Reason, Side, TimeInForce,
+    Account, ActionId, CloseCause, KeyMark, Lots, Millis, Reason, Side, Ticks, TimeInForce,
 };
 
 /// The most offers of its owner's that a fok may end.
@@ -76,6 +76,14 @@ impl Matching {
             }
         }
         plan
+    }
+
+    /// The worst price at which an order would trade or rest now, unless it would come up short.
+    pub fn worst_price(&self, order: &Offer) -> Option<Ticks> {
+        let plan = self.plan(order);
+        let worst = plan.takes.last().filter(|_| plan.left == 0);
+        let worst = worst.and_then(|(id, _)| self.offers.get(id)).map(Offer::price);
+        worst.or(order.may_rest().then(|| order.price()))
     }
 
     pub fn expire(&mut self, now: Millis) {

@@ -99,13 +99,13 @@ impl Book {
         if !self.is_busy()
             && let Some(waiter) = self.entering.take()
         {
-            self.wait(waiter, false)?;
+            self.wait(waiter, false, false)?;
         }
         Ok(())
     }
 
-    /// An edit always holds what it would take, and a plain order only while it waits for a sweep.
-    fn wait(&mut self, mut waiter: Waiter, holds: bool) -> Check {
+    /// An edit always holds what it would take, and a plain order only while it waits for a sweep or a holder.
+    fn wait(&mut self, mut waiter: Waiter, holds: bool, has_waited: bool) -> Check {
         self.cut_holds_of_passed();
         // An edit from an outage holds in its turn among the crosses, though the answer that ended that was its fence.
         let is_down = self.matching.down.is_some();
@@ -114,13 +114,19 @@ impl Book {
         let (now, Waiter { entry, wait, .. }) = (self.matching.now, &waiter);
         let is_plain = matches!(entry, Entry::Place { .. });
         let is_delayed = now < wait.delayed_until && !is_plain;
+        // It lets go for an earlier order, whose turn has come (D12).
+        let gives_way = is_plain
+            && has_waited
+            && !holds
+            && self.waits.oldest().is_some_and(|it| it.arrival < waiter.arrival);
         require!(
-            is_delayed || holds_late || self.may_wait(&waiter, now),
+            is_delayed || holds_late || gives_way || self.may_wait(&waiter, now),
             Priority,
             "{entry:?} waits for nothing"
         );
-        let is_tied = |order: Offer| self.sweeps.are_in_the_way(&order, now);
-        let may_hold = !is_plain || waiter.order().is_some_and(is_tied);
+        let misses_lots =
+            |order: Offer| self.sweeps.are_in_the_way(&order, now) || self.may_await_holder(&order);
+        let may_hold = !is_plain || waiter.order().is_some_and(misses_lots);
         require!(may_hold || !holds, Priority, "{entry:?} holds offers for nothing");
         match waiter.entry {
             Entry::Sweep(sweep) => {
@@ -135,7 +141,7 @@ impl Book {
     pub fn note_wait(&mut self, ticket: Ticket, holds: bool) -> Check {
         if let Some(waiter) = self.entering.take_if(|newest| newest.ticket == ticket) {
             require!(!self.is_busy(), Priority, "{:?} passes what is due before it", waiter.entry);
-            return self.wait(waiter, holds);
+            return self.wait(waiter, holds, false);
         }
         self.cut_holds_of_passed();
         self.notice_lapse(ticket)?;
@@ -143,6 +149,7 @@ impl Book {
         self.wait(
             waiter.ok_or_else(|| fault!(Priority, "{ticket:?} waits, but has not come"))?,
             holds,
+            true,
         )
     }
 
@@ -242,7 +249,8 @@ impl Book {
         let is_hindered = |order: Offer| {
             self.sweeps.are_in_the_way(&order, time)
                 || self.matching.offers.is_too_far(&order, order.price())
-                || self.matching.offers.hides_from(&order)
+                || self.may_await_holder(&order)
+                || self.matching.offers.best_hidden(&order).is_some()
                     && self.matching.plan(&order).takes.is_empty()
                     && !order.may_rest()
                 || order.order.named.as_ref().is_some_and(is_needed)
@@ -270,6 +278,15 @@ impl Book {
                 }
                 _ => has_sweeps || self.waits.has_other_than(*arrival),
             }
+    }
+
+    /// An order passes held lots only for others at their price, and a plain order's not even so (D12).
+    fn may_await_holder(&self, order: &Offer) -> bool {
+        let Some(best) = self.matching.offers.best_hidden(order) else { return false };
+        match self.matching.worst_price(order) {
+            Some(worst) if worst == best => self.waits.has_order_before(order.arrival),
+            worst => worst.is_none_or(|worst| order.side().accepts(worst, best)),
+        }
     }
 
     pub fn release(&mut self, ticket: Ticket) -> Check {

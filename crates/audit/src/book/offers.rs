@@ -212,10 +212,10 @@ impl Offers {
         self.queues[side as usize].values().next().map(|id| &self.all[id])
     }
 
-    /// Whether lots that are tied or held are within the limit of `taker`.
-    pub fn hides_from(&self, taker: &Offer) -> bool {
+    /// The best price of lots that are tied or held, if that is within the limit of `taker`.
+    pub fn best_hidden(&self, taker: &Offer) -> Option<Ticks> {
         let best = self.hidden[taker.side().opposite() as usize].values().next();
-        best.is_some_and(|best| taker.side().accepts(taker.price(), *best))
+        best.copied().filter(|best| taker.side().accepts(taker.price(), *best))
     }
 
     /// Whether `price` is far worse for `taker` than that of an offer which is tied or held (D12, D15).

@@ -165,6 +165,11 @@ impl Waits {
         self.by_arrival.keys().any(|other| *other != arrival)
     }
 
+    pub fn has_order_before(&self, arrival: u64) -> bool {
+        let mut earlier = self.by_arrival.range(..arrival).rev();
+        earlier.any(|(_, (waiter, _))| matches!(waiter.entry, Entry::Place { .. }))
+    }
+
     pub fn has_stop_before(&self, arrival: u64) -> bool {
         self.stops.first().is_some_and(|first| *first < arrival)
     }

@@ -39,6 +39,8 @@ struct Waiter {
     uses: Vec<(Side, Party)>,
     /// That of the order which it ends, as it was when it last began to wait.
     owner: Option<Account>,
+    /// Whether an earlier end's fence has let it in, so that this may have come to wait for it.
+    was_let_in: bool,
 }
 
 struct Tie {
@@ -570,6 +572,7 @@ impl Naive {
             holds,
             uses,
             owner,
+            was_let_in: false,
         });
         for waiter in self.waiters.iter_mut().filter(|waiter| waiter.wait.fence > self.fence) {
             waiter.fenced_through = arrival;
@@ -727,6 +730,40 @@ impl Naive {
         is_far(order, worst, &[best.limit]).then_some(best.party.order)
     }
 
+    /// The earlier waiters whose held lots would give an order a better price or more lots, and the plain
+    /// orders whose held lots are as good as its worst.
+    fn better_holders(&self, at: usize, walk: &Walk) -> Vec<&Waiter> {
+        let Some(order) = self.waiters[at].entry.placing() else { return Vec::new() };
+        let takes = order.tif != TimeInForce::PostOnly;
+        if self.down.is_some()
+            || walk.left == 0 && walk.picks.is_empty()
+            || !takes && !self.walk(order, 1).picks.is_empty()
+        {
+            return Vec::new();
+        }
+        let worst = walk.picks.last().filter(|_| walk.left == 0).map(|pick| pick.price);
+        let (last, is_short) =
+            (worst.unwrap_or(order.limit.price), worst.is_none() && !rests(order));
+        let helps = |holder: &Waiter, (id, lots): (ActionId, Lots)| {
+            let Some(offer) = self.live(id).filter(|_| lots > 0) else { return false };
+            let Limit { side, price, .. } = self.offers[offer].order.limit;
+            side != order.limit.side
+                && order.named.is_none_or(|named| named == id)
+                && order.limit.side.accepts(last, price)
+                && (!holder.entry.is_end() || takes && (is_short || price != last))
+        };
+        let earlier = self.waiters[..at].iter();
+        earlier.filter(|it| it.holds.iter().any(|hold| helps(it, *hold))).collect()
+    }
+
+    /// One for which an end may wait need only wait for the holders' fences and delays.
+    fn must_await_holder(&self, at: usize, walk: &Walk) -> bool {
+        self.better_holders(at, walk).iter().any(|Waiter { entry, wait, .. }| {
+            !self.waiters[at].was_let_in
+                || entry.is_end() && (wait.fence > self.fence || wait.until > self.now)
+        })
+    }
+
     fn has_cause_to_wait(&self, at: usize) -> bool {
         if self.down.is_some() && matches!(self.waiters[at].entry, Entry::Place { .. }) {
             return false;
@@ -750,6 +787,7 @@ impl Naive {
                     && (later.wait.fence > self.fence || later.wait.until > self.now)
             })
             || !tied.is_empty()
+            || self.must_await_holder(at, &walk)
             || self.waiters[..at]
                 .iter()
                 .any(|other| walk.own.iter().any(|own| concerns(other, own)))
@@ -766,19 +804,30 @@ impl Naive {
         self.waiters[..at].iter().any(|waiter| matches!(waiter.entry, Entry::Sweep(_)))
     }
 
-    fn hold(&mut self, at: usize) {
-        self.waiters[at].holds.clear();
+    fn hold(&mut self, at: usize, holds: bool) {
+        let has_held = !std::mem::take(&mut self.waiters[at].holds).is_empty();
+        let follows_order = self.waiters[..at].iter().any(|it| it.entry.placing().is_some());
+        if has_held && !holds && !self.waiters[at].entry.is_end() && follows_order {
+            // It gives way to that.
+            return self.waiters[at].uses.clear();
+        }
         assert!(
             self.has_cause_to_wait(at)
                 || self.follows_a_sweep(at)
                 || self.let_in(at).next().is_some()
                 || self.edits_a_tie(at)
+                || !self.better_holders(at, &self.outlook(at).0).is_empty()
                 || self.held_before(at, &self.outlook(at).0).is_some(),
             "it waits for nothing"
         );
         let (mut walk, tied) = self.outlook(at);
         let Waiter { ticket, entry, .. } = &self.waiters[at];
         let order = entry.placing().expect("only orders hold");
+        if entry.is_end() || !tied.is_empty() || self.must_await_holder(at, &walk) {
+            assert!(holds, "the last holds nothing: {:?}", &self.waiters[..=at]);
+        } else {
+            assert!(!holds || !self.better_holders(at, &walk).is_empty(), "it holds for nothing");
+        }
         let is_its_stop = |other: &Waiter| {
             matches!(other.entry, Entry::Stop(_))
                 && (other.ticket.side, other.owner) == (ticket.side, Some(order.party.owner))
@@ -788,12 +837,14 @@ impl Naive {
         {
             walk.picks.clear();
         }
-        let holds = entry.is_end() || !tied.is_empty();
         let used = walk.picks.iter().map(|pick| pick.maker).chain(tied);
         let used = used.map(|id| self.offers[self.find(id).unwrap()].order);
         self.waiters[at].uses = used.map(|order| (order.limit.side, order.party)).collect();
         self.waiters[at].holds =
             walk.picks.iter().filter(|_| holds).map(|pick| (pick.maker, pick.lots)).collect();
+        let arrival = self.waiters[at].arrival;
+        let is_let_in = (0..at).any(|end| self.let_in(end).any(|it| it.arrival == arrival));
+        self.waiters[at].was_let_in |= is_let_in;
     }
 
     /// Every leg must be whole and keep to its terms. One leg with no rival gets what a fok would.
@@ -858,7 +909,7 @@ impl Naive {
                 }
                 _ if !self.expected.is_empty() => panic!("{event:?}, and not {:?}", self.expected),
                 Event::Hinders(_) | Event::Swept(_, Swept::Waits(_)) => {}
-                Event::Waits { ticket, .. } => self.hold(of(ticket)),
+                Event::Waits { ticket, holds, .. } => self.hold(of(ticket), *holds),
                 Event::Swept(ticket, swept) => self.judge_sweep(of(ticket), swept),
                 Event::Released(ticket)
                     if matches!(self.waiters[of(ticket)].entry, Entry::Sweep(_)) => {}

@@ -47,7 +47,10 @@ fn nobody_sells_cancels_stops_or_self_trades_ahead_of_a_replacement_that_takes()
         let mut rig = book_of(&[order(1, 1, (Buy, 99, 6)), order(2, 2, (Sell, 101, 5))]);
         rig.enter(Sell, &replace(2, order(3, 2, (Sell, 99, 5))), 1);
         rig.enter(side, &rival, 0);
-        assert_eq!(trades(&rig.pass(1)), [(3, 1, 5)], "{rival:?}");
+        // The large ioc waits for the edit, and has the lot that this leaves.
+        let rest = rival.placing().filter(|it| it.limit.lots == 9).map(|_| (4, 1, 1));
+        let all = Vec::from_iter([(3, 1, 5)].into_iter().chain(rest));
+        assert_eq!(trades(&rig.pass(1)), all, "{rival:?}");
         assert_eq!((rig.book.waiters(), rig.book.best(Buy)), (0, None), "{rival:?}");
     }
 }

@@ -126,9 +126,19 @@ impl Picked {
             }
             let [want] = book.wants(waiter.entry)[..] else { return };
             let unheld = book.left_for(want, false, picks);
+            // An order that runs as it arrives passes held lots only for others at their price.
+            let could_wait = waiter.entry.placing().is_some()
+                && waiter.entered.step + 1 == book.now.step
+                && book.down.is_none()
+                && !book.is_blind
+                && book.has_room();
+            let worst = picks.last().filter(|_| lots_of(picks, None) >= want.limit.lots);
+            let may_pass = |price| !could_wait || worst.is_some_and(|it| it.price == price);
             let spent = book.within(want).filter(|offer| match offer.is_sure {
-                true => !unheld.iter().any(|it| it.0.id() == offer.id()),
-                false => offer.free() <= lots_of(picks, Some(offer.id())),
+                true if may_pass(offer.order.limit.price) => {
+                    !unheld.iter().any(|it| it.0.id() == offer.id())
+                }
+                _ => offer.free() <= lots_of(picks, Some(offer.id())),
             });
             picked.offers.extend(spent.map(|it| (want.id, it.id())));
             *picked.lots.entry(want.id).or_default() += lots_of(picks, None);

@@ -262,8 +262,29 @@ fn an_order_that_goes_far_past_tied_or_held_lots_is_caught() {
         });
         story.verdict("holds are kept")
     };
-    assert_eq!(past_a_hold(105), "");
+    assert!(!past_a_hold(105).contains("from under"));
     is_caught(past_a_hold(106), "from under");
+}
+
+#[test]
+fn an_order_that_does_without_held_lots_or_waits_for_ones_no_better_is_caught() {
+    let buying = |lots, price, taken: &[Taken]| {
+        editing(|story| _ = story.buy(50, lots, price, taken)).verdict("holds are kept")
+    };
+    assert_eq!([buying(2, 101, &[(20, 2, 100)]), buying(1, 99, &[])], [""; 2]);
+    is_caught(buying(3, 101, &[(20, 2, 100), (30, 1, 101)]), "did not wait");
+    is_caught(buying(3, 100, &[(20, 2, 100)]), "did not wait");
+    let waiting = |lots| {
+        let story = editing(|story| {
+            let ticket = story.enter(Buy, place(placing(50, Buy, lots, 101, Ioc)));
+            story.make(Move::Waits { ticket, holds: true });
+            story.after(10);
+            story.make(Move::Released(ticket));
+        });
+        story.verdict("waits have causes")
+    };
+    assert_eq!(waiting(3), "");
+    is_caught(waiting(2), "for nothing");
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn an_ioc_that_leaves_a_free_offer_is_caught() {
 }
 
 #[test]
-fn an_ioc_may_leave_an_offer_only_if_a_waiting_order_holds_it() {
+fn an_ioc_that_runs_at_once_may_leave_no_offer_that_a_waiting_order_holds() {
     let is_caught = |holds| {
         let mut forgery = Forgery::new().resign(|action| match action {
             Action::Place(order) if order.tif == Tif::Ioc => order.limit.lots += 1,
@@ -73,7 +73,7 @@ fn an_ioc_may_leave_an_offer_only_if_a_waiting_order_holds_it() {
         }
         forgery.says("best offer first", "came up short")
     };
-    assert_eq!([true, false].map(is_caught), [false, true]);
+    assert_eq!([true, false].map(is_caught), [true, true]);
 }
 
 /// Every bid that can rest runs only at the end of its book's moves.

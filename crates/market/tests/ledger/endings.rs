@@ -352,14 +352,14 @@ fn no_later_order_or_cancel_passes_a_replacement_that_takes() {
 }
 
 #[test]
-fn a_replacement_that_takes_holds_up_no_later_order_and_keeps_only_what_it_needs() {
-    for (bid, paid) in [(2, 100), (1, 99)] {
+fn a_replacement_that_takes_holds_up_no_later_order_at_its_price_and_keeps_only_what_it_needs() {
+    for (bid, paid, wait) in [(2, 100, 15), (1, 99, 15 + DELAY)] {
         let mut s = Script::delaying((2, 3), DELAY);
         let offer = s.rest(0, sell(200, 1));
         [buy(100, bid), buy(99, 1)].into_iter().for_each(|bid| _ = s.rest(1, bid));
         let new = s.act(0, BASE, replacing(offer, sell(100, 1), Gtc));
         let (began, ioc) = (s.now, s.place(2, sell(99, 1), Ioc));
-        assert_eq!((s.outcome(ioc), s.now - began), (Ok(1), 15));
+        assert_eq!((s.outcome(ioc), s.now - began), (Ok(1), wait));
         s.finish();
         assert_eq!([new, ioc].map(|order| prices_paid(&s, order)), [[100], [paid]]);
     }

@@ -152,3 +152,40 @@ fn a_loser_is_not_told_that_an_offer_is_gone_if_one_batch_brings_its_ruling_and_
         assert!(!is_told_gone || !s.settled(BASE).is_empty(), "with a lag of {lag} ms");
     }
 }
+
+#[test]
+fn a_sale_that_finds_some_lots_passes_no_better_bid_that_was_saved() {
+    let mut refusals = 0;
+    for (tif, lots) in [Ioc, Fok, Gtc].into_iter().flat_map(|tif| [(tif, 1), (tif, 2)]) {
+        // The sale is sent so long before the cut heals, or after.
+        for (before, after) in [(1_000, 0), (100, 0), (5, 0), (0, 0), (0, 5), (0, 15), (0, 600)] {
+            let mut s = Script::new(3, 3);
+            s.rest(OTHER, buy(99, 1));
+            s.run_for(3_000);
+            s.apart.insert((BASE, QUOTE));
+            let saved = s.place(OWNER, buy(100, 1), Gtc);
+            s.answer(saved);
+            let early = (after == 0).then(|| s.place(KEY, sell(99, lots), tif));
+            s.run_for(before);
+            s.apart.clear();
+            s.run_for(after);
+            let sale = early.unwrap_or_else(|| s.place(KEY, sell(99, lots), tif));
+            let answer = s.answer(sale);
+            s.finish();
+            let prices = Vec::from_iter(s.settled(BASE).iter().map(|trade| trade.price));
+            let reason = match answer {
+                Record::Completed(done) => done.reason,
+                Record::Refused { reason, .. } => Some(reason),
+                _ => None,
+            };
+            let is_refused = prices.is_empty() && reason == Some(Reason::GroupUnreachable);
+            refusals += u32::from(is_refused);
+            let case = (tif, lots, before, after);
+            assert!(
+                is_refused || prices == [100, 99][..lots as usize],
+                "{case:?}: {prices:?}, {reason:?}"
+            );
+        }
+    }
+    assert!(refusals > 0, "no sale ran ahead of the bid");
+}

@@ -439,8 +439,7 @@ fn hundreds_of_edits_that_come_to_cross_all_end_their_offers() {
 }
 
 #[test]
-#[should_panic(expected = "the ioc passed a bid that nobody took")]
-fn known_issue_an_order_passes_an_offer_whose_holder_then_places_nothing() {
+fn no_order_passes_a_better_offer_whose_holder_then_places_nothing() {
     let sold_at = |has_edit: bool| {
         let mut s = Script::delaying((2, 4), 900);
         [100, 96].into_iter().for_each(|price| _ = s.rest(0, buy(price, 1)));
@@ -455,4 +454,75 @@ fn known_issue_an_order_passes_an_offer_whose_holder_then_places_nothing() {
     };
     assert_eq!(sold_at(false), [100]);
     assert_eq!(sold_at(true), [100], "the ioc passed a bid that nobody took");
+}
+
+/// Bids rest at 100 and 96, and an edit holds the first. Gives those bids and the edit's old ask.
+fn with_a_held_bid(delay: Millis) -> (Script, [ActionId; 3]) {
+    let mut s = Script::delaying((2, 6), delay);
+    let [held, next] = [(0, 100), (4, 96)].map(|(owner, price)| s.rest(owner, buy(price, 1)));
+    let old = s.rest(1, sell(110, 1));
+    s.act(1, BASE, crate::endings::replacing(old, sell(100, 1), Gtc));
+    (s, [held, next, old])
+}
+
+#[test]
+fn no_order_comes_up_short_of_lots_whose_holder_then_places_nothing() {
+    for tif in [Ioc, Fok, Gtc] {
+        let (mut s, [.., old]) = with_a_held_bid(900);
+        s.run_for(40);
+        let sale = s.place(2, sell(96, 2), tif);
+        s.run_for(40);
+        s.take(3, buy(110, 1), old);
+        assert_eq!(s.outcome(sale), Ok(2), "{tif:?}");
+        s.finish();
+    }
+}
+
+#[test]
+fn later_edits_neither_prolong_an_orders_wait_for_a_holder_nor_worsen_its_price() {
+    let (mut s, _) = with_a_held_bid(300);
+    s.run_for(40);
+    let (began, ioc) = (s.now, s.place(2, sell(96, 1), Ioc));
+    for _ in 0..10 {
+        let old = s.rest(3, sell(110, 1));
+        s.rest(0, buy(100, 1));
+        s.act(3, BASE, crate::endings::replacing(old, sell(96, 2), Gtc));
+        s.run_for(50);
+    }
+    s.finish();
+    assert!(s.answers[&ioc].0 - began < 300 && prices(&s, ioc)[0] >= 96);
+}
+
+#[test]
+fn no_cancel_passes_an_order_that_its_fence_let_in_and_that_waits_for_a_holder() {
+    let mut s = Script::delaying((2, 6), 300);
+    let bid = s.rest(4, buy(96, 1));
+    let [old, _] = [(1, 110), (5, 105)].map(|(owner, price)| s.rest(owner, sell(price, 1)));
+    s.cancel(1, old);
+    s.act(4, QUOTE, crate::endings::replacing(bid, buy(105, 1), Gtc));
+    let ioc = s.place(2, buy(110, 1), Ioc);
+    s.finish();
+    assert_eq!(prices(&s, ioc), [110]);
+}
+
+/// The ask's edit waits for the ioc, which its fence has let in. The bid's edit waits for the ask's, which holds
+/// that bid. So the ioc cannot wait for the bid's edit.
+#[test]
+#[should_panic(expected = "the ioc passed an ask that nobody took")]
+fn known_issue_an_order_passes_a_holder_that_waits_for_an_edit_of_the_offer_which_it_takes() {
+    let bought_at = |is_in_a_ring: bool| {
+        let mut s = Script::delaying((2, 6), 300);
+        let bid = s.rest(0, buy(100, 1));
+        let [ask, _] = [(1, sell(108, 2)), (2, sell(105, 1))].map(|(owner, it)| s.rest(owner, it));
+        match is_in_a_ring {
+            true => s.act(1, BASE, crate::endings::replacing(ask, sell(100, 2), Gtc)),
+            false => s.place(1, sell(100, 1), Ioc),
+        };
+        s.act(0, QUOTE, crate::endings::replacing(bid, buy(105, 1), Gtc));
+        let ioc = s.place(3, buy(108, 1), Ioc);
+        s.finish();
+        prices(&s, ioc)
+    };
+    assert_eq!(bought_at(false), [105]);
+    assert_eq!(bought_at(true), [105], "the ioc passed an ask that nobody took");
 }

@@ -8,7 +8,7 @@ use crate::check::{Tally, require};
 use crate::entries::{Entry, Move, Pick, Placing, Ticket};
 use crate::log::Event;
 use crate::wire::{Action, Id, Tif};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 /// Whether `price` is over 5% worse for a taker than that of `hidden`.
 pub fn is_far_past(hidden: &Offer, price: u64) -> bool {
@@ -128,10 +128,35 @@ pub fn sweeps_hide_nothing(view: &View, tally: &mut Tally) {
     }
 }
 
+/// Whether an order that runs takes a worse offer than `held`, or never rests and comes up short.
+fn does_without(book: &Book, waiter: &Waiter, picks: &[Pick], held: &Offer) -> bool {
+    let Some(order) = waiter.entry.placing() else { return false };
+    let rank = |price| super::rank(held.order.limit.side, price);
+    let is_short = matches!(waiter.entry, Entry::Place { .. })
+        && matches!(order.tif, Tif::Ioc | Tif::Fok)
+        && lots_of(picks, None) < order.limit.lots;
+    super::Want::of(order).meets(held)
+        && held.owner() != order.party.owner
+        && !book.is_blind
+        && book.has_room()
+        && (is_short || picks.iter().any(|it| rank(it.price) > rank(held.order.limit.price)))
+}
+
+/// Whether an earlier end of an offer that it meets still waits, and so may come to wait for it (D10).
+fn may_be_awaited(book: &Book, waiter: &Waiter) -> bool {
+    let Some(want) = waiter.entry.placing().map(super::Want::of) else { return false };
+    let earlier = book.waiters.values().filter(|it| it.entered.step < waiter.entered.step);
+    let mut ends = earlier.filter(|it| it.ticket.side != want.limit.side);
+    ends.any(|end| {
+        matches!(end.entry, Entry::Stop { .. }) || book.covered(end).iter().any(|it| want.meets(it))
+    })
+}
+
 /// A waiting replacement has what it would have taken on arrival. No later order picks that or goes far past it, and no
-/// later end takes it back (D12).
+/// later end takes it back. Nor does a later order do without it, unless an end may be waiting for that order (D12).
 pub fn holds_are_kept(view: &View, tally: &mut Tally) {
     let mut holds = BTreeMap::<(u64, Ticket), Vec<(Id, u64)>>::new();
+    let mut awaited = BTreeSet::new();
     follow(view, |book, happening| {
         let waiter_of = |&(market, ticket): &(u64, Ticket)| {
             book.waiters.get(&ticket).filter(|_| market == book.market && book.down.is_none())
@@ -140,6 +165,9 @@ pub fn holds_are_kept(view: &View, tally: &mut Tally) {
         match *happening {
             Happening::Moves(&Move::Waits { ticket, .. }) => {
                 holds.remove(&(book.market, ticket));
+                if book.waiters.get(&ticket).is_some_and(|it| may_be_awaited(book, it)) {
+                    awaited.insert((book.market, ticket));
+                }
                 let is_new = |it: &&Waiter| {
                     it.entered.step + 1 == book.now.step && it.entry.target().is_some()
                 };
@@ -168,6 +196,18 @@ pub fn holds_are_kept(view: &View, tally: &mut Tally) {
                     };
                     let (lost, at, entry) = (held.iter().find(is_lost), book.now.at, holder.entry);
                     require!(tally, lost.is_none(), "{at:?} took {lost:?} from under {entry:?}");
+                    let Happening::Runs(order, _) = *happening else { continue };
+                    if order.entered.step > holder.entered.step
+                        && !awaited.contains(&(book.market, order.ticket))
+                    {
+                        let is_missed = |(id, lots): &&(Id, u64)| {
+                            let offer =
+                                book.offer(*id).filter(|it| it.is_sure && it.free() >= *lots);
+                            offer.is_some_and(|it| does_without(book, order, picks, it))
+                        };
+                        let (missed, order) = (held.iter().find(is_missed), order.entry);
+                        require!(tally, missed.is_none(), "{order:?} did not wait for {missed:?}");
+                    }
                 }
             }
             _ => {}

@@ -309,6 +309,11 @@ impl<'a> Book<'a> {
         by_key && crossing.any(|it| it.owner() == order.party.owner)
     }
 
+    /// Whether another order could surely wait (D24).
+    pub fn has_room(&self) -> bool {
+        self.waiters.len() < 1024
+    }
+
     /// In such a market others can take an offer that its owner has passed, until it closes (D8).
     pub fn has_delay(&self) -> bool {
         self.view.genesis.cancel_delay(self.market) > 0

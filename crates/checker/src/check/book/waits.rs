@@ -1,6 +1,7 @@
 //! Nothing waits in a book without cause, and no sweeps wait for each other in a ring (D10, D15, C5).
 
 use super::hidden::is_far_past;
+use super::state::Offer;
 use super::{Book, Happening, Waiter, Want, follow, longest_tie};
 use crate::check::view::View;
 use crate::check::{Tally, require};
@@ -26,11 +27,13 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
     // The last commit in which each had something else to wait for.
     let mut held_up = BTreeMap::<(u64, Ticket), u64>::new();
     let (mut starved, mut delayed) = (BTreeSet::new(), BTreeSet::new());
+    let mut holders = BTreeMap::<_, Vec<Ticket>>::new();
     follow(view, |book, happening| {
         if let Happening::Moves(&Move::Waits { ticket, .. }) = *happening
-            && book.waiters.get(&ticket).is_some_and(|it| gets_nothing(book, it))
+            && let Some(waiter) = book.waiters.get(&ticket)
         {
-            starved.insert((book.market, ticket));
+            starved.extend(gets_nothing(book, waiter).then_some((book.market, ticket)));
+            holders.entry((book.market, ticket)).or_default().extend(better_holders(book, waiter));
         }
         let running = if let Happening::Runs(waiter, _) = *happening { Some(waiter) } else { None };
         for waiter in book.waiters.values().chain(running) {
@@ -40,7 +43,10 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
                 delayed.insert((book.market, waiter.ticket));
             }
             let is_starved = starved.contains(&(book.market, waiter.ticket));
-            if others.any(|other| may_wait_for(book, waiter, is_starved, other)) {
+            let holders = holders.get(&(book.market, waiter.ticket)).map_or(&[][..], Vec::as_slice);
+            if others.any(|other| {
+                holders.contains(&other.ticket) || may_wait_for(book, waiter, is_starved, other)
+            }) {
                 held_up.insert((book.market, waiter.ticket), book.now.at.height);
             }
             if let Some(since) = last_tie(book, waiter) {
@@ -90,6 +96,25 @@ fn gets_nothing<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> bool {
         book.lots_left(want, false, &[]) < if want.is_all_or_none { want.limit.lots } else { 1 }
     };
     never_rests && book.wants(waiter.entry).into_iter().any(lacks)
+}
+
+/// The earlier waiters that may hold lots which would give it a better price or more lots, and the plain orders that may
+/// hold some as good as its worst (D12).
+fn better_holders<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Vec<Ticket> {
+    let Some(want) = waiter.entry.placing().map(Want::of) else { return Vec::new() };
+    let free = book.left_for(want, false, &[]);
+    let is_missed = |offer: &Offer, is_plain: bool| {
+        let rank = offer.priority.1;
+        let ahead =
+            free.iter().filter(|it| it.0.priority.1 < rank || !is_plain && it.0.priority.1 == rank);
+        ahead.map(|it| it.1).sum::<u64>() < want.limit.lots
+    };
+    let may_hold = |other: &&Waiter<'a>| {
+        let Some(theirs) = other.entry.placing().filter(|_| other.holds) else { return false };
+        let mut missed = book.within(want).take_while(|it| is_missed(it, !other.entry.is_end()));
+        other.entered.step < waiter.entered.step && missed.any(|it| Want::of(theirs).meets(it))
+    };
+    book.waiters.values().filter(may_hold).map(|it| it.ticket).collect()
 }
 
 /// Such a sweep ends that offer if it settles, and so first waits for the market's delay (D8).

@@ -115,3 +115,10 @@ fn an_order_that_has_waited_and_held_nothing_is_behind_one_that_has_rested_meanw
 fn lots_that_two_edits_let_go_cross_in_their_turns() {
     needs_exception(8_000_205);
 }
+
+#[test]
+fn an_order_that_waits_for_a_holder_still_runs_at_one_moment() {
+    for seed in [9_001_162, 9_003_131, 9_009_800, 9_010_650] {
+        needs_exception(seed);
+    }
+}
