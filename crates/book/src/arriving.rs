@@ -406,7 +406,9 @@ impl Book {
             plan = self.plan(&order, named, None);
         }
         let is_refused = !self.can_take(&order) && !plan.takes.is_empty();
-        let holder = (self.state.down.is_none() && !is_refused)
+        // One that could hold nothing meanwhile would lose its turn.
+        let can_hold = self.state.down.is_none() && !self.may_never_run(arrival, number);
+        let holder = (can_hold && !is_refused)
             .then(|| self.awaited_holder((&order, named), &plan, (number, arrival.is_awaited)))
             .flatten();
         if !self.can_take(&order) || plan.halt == Some(Halt::DeadOffers) {

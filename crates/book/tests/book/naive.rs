@@ -736,6 +736,7 @@ impl Naive {
         let Some(order) = self.waiters[at].entry.placing() else { return Vec::new() };
         let takes = order.tif != TimeInForce::PostOnly;
         if self.down.is_some()
+            || rests(order) && order.expires_at.is_some_and(|time| time < self.now + 4_500)
             || walk.left == 0 && walk.picks.is_empty()
             || !takes && !self.walk(order, 1).picks.is_empty()
         {

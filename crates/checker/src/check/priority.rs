@@ -127,11 +127,8 @@ impl Picked {
             let [want] = book.wants(waiter.entry)[..] else { return };
             let unheld = book.left_for(want, false, picks);
             // An order that runs as it arrives passes held lots only for others at their price.
-            let could_wait = waiter.entry.placing().is_some()
-                && waiter.entered.step + 1 == book.now.step
-                && book.down.is_none()
-                && !book.is_blind
-                && book.has_room();
+            let could_wait = waiter.entry.placing().is_some_and(|it| book.can_await_holder(it))
+                && waiter.entered.step + 1 == book.now.step;
             let worst = picks.last().filter(|_| lots_of(picks, None) >= want.limit.lots);
             let may_pass = |price| !could_wait || worst.is_some_and(|it| it.price == price);
             let spent = book.within(want).filter(|offer| match offer.is_sure {

@@ -189,3 +189,26 @@ fn a_sale_that_finds_some_lots_passes_no_better_bid_that_was_saved() {
     }
     assert!(refusals > 0, "no sale ran ahead of the bid");
 }
+
+#[test]
+fn an_ask_that_an_answer_lists_as_ending_trades_no_more_and_closes_at_the_healing() {
+    for (tif, sent_after) in
+        [Ioc, Gtc].into_iter().flat_map(|it| [0, 100, 2_500, 5_900].map(|ms| (it, ms)))
+    {
+        let mut s = Script::new(5, 3);
+        let ask = s.rest(OWNER, sell(100, 1));
+        let take = s.take(OWNER, buy(100, 1), ask);
+        while !s.records(QUOTE).any(|it| matches!(it, Record::Escrowed(it) if it.id == take)) {
+            s.run_for(1);
+        }
+        s.deaf.insert(BASE);
+        s.run_for(sent_after);
+        s.place(OTHER, buy(100, 1), tif);
+        s.run_for(6_000 - sent_after);
+        s.deaf.clear();
+        s.finish();
+        let lists = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [ask]);
+        assert!(s.records(QUOTE).any(lists), "{tif:?}, {sent_after}");
+        assert_eq!(s.closed(ask), Some((CloseCause::SelfTrade, 0, 1)), "{tif:?}, {sent_after}");
+    }
+}

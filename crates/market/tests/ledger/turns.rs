@@ -526,3 +526,37 @@ fn known_issue_an_order_passes_a_holder_that_waits_for_an_edit_of_the_offer_whic
     assert_eq!(bought_at(false), [105]);
     assert_eq!(bought_at(true), [105], "the ioc passed an ask that nobody took");
 }
+
+#[test]
+fn no_later_order_takes_the_offer_of_one_that_meets_a_hold_however_soon_it_expires() {
+    for life in [500, 4_000, 4_600, 60_000] {
+        let (mut s, [_, next, _]) = with_a_held_bid(900);
+        s.run_for(40);
+        let expires_at = Some(s.now + life);
+        let sale = s.order(2, Order { expires_at, ..Order::new(sell(96, 1), Gtc) });
+        s.run_for(300);
+        s.take(3, sell(96, 1), next);
+        assert_eq!(s.outcome(sale), Ok(1), "with {life} ms to live");
+        s.finish();
+    }
+}
+
+#[test]
+#[should_panic(expected = "it passed a bid that nobody took")]
+fn known_issue_a_sweep_or_an_order_with_seconds_to_live_passes_a_held_offer() {
+    let sold_at = |life: Option<Millis>| {
+        let (mut s, [.., old]) = with_a_held_bid(900);
+        s.run_for(40);
+        let expires_at = life.map(|life| s.now + life);
+        let sale = match life {
+            Some(_) => s.order(2, Order { expires_at, ..Order::new(sell(96, 1), Gtc) }),
+            None => s.sweep(2, &[(sell(96, 1), &[])]),
+        };
+        s.run_for(40);
+        s.take(3, buy(110, 1), old);
+        s.finish();
+        prices(&s, sale)
+    };
+    assert_eq!(sold_at(Some(60_000)), [100]);
+    assert!([Some(4_000), None].map(sold_at) == [[100]; 2], "it passed a bid that nobody took");
+}

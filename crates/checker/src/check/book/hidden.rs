@@ -137,8 +137,7 @@ fn does_without(book: &Book, waiter: &Waiter, picks: &[Pick], held: &Offer) -> b
         && lots_of(picks, None) < order.limit.lots;
     super::Want::of(order).meets(held)
         && held.owner() != order.party.owner
-        && !book.is_blind
-        && book.has_room()
+        && book.can_await_holder(order)
         && (is_short || picks.iter().any(|it| rank(it.price) > rank(held.order.limit.price)))
 }
 

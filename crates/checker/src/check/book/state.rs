@@ -309,9 +309,11 @@ impl<'a> Book<'a> {
         by_key && crossing.any(|it| it.owner() == order.party.owner)
     }
 
-    /// Whether another order could surely wait (D24).
-    pub fn has_room(&self) -> bool {
-        self.waiters.len() < 1024
+    /// Whether an order could surely wait for a holder: there is room, and it lives long enough to hold (D12, D24).
+    pub fn can_await_holder(&self, order: &Placing) -> bool {
+        let rests = matches!(order.tif, Tif::Gtc | Tif::PostOnly) && order.named.is_none();
+        let is_brief = rests && order.expires_at.is_some_and(|time| time < self.now.time + 4_500);
+        self.waiters.len() < 1024 && !is_brief && !self.is_blind && self.down.is_none()
     }
 
     /// In such a market others can take an offer that its owner has passed, until it closes (D8).

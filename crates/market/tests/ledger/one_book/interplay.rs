@@ -126,6 +126,7 @@ fn known_issue_a_failing_sweep_of_a_third_home_costs_a_seller_its_trade() {
     s.apart.insert((QUOTE, home));
     s.run_for(1_500);
     s.apart.clear();
+    assert!(matches!(s.outcome(sale), Ok(1) | Err(Reason::Contended)), "its answer is false");
     assert_eq!(s.outcome(sale), Ok(1), "the bid was there");
 }
 
