@@ -32,6 +32,9 @@ Otherwise Sized, and the order's step, with counted = old.picked, or 0 without c
 - A Place or Replace, unless down: for the holders of the best held offer, if its worst pick or its price to rest at is far from that, or if it never rests and would meet nothing else. A take: for those of its offer, if it would pick nothing. A Place waits up to 2 s for LATER holders too, unless they wait for it or a later entry.
 - Any other Place, and any Replace: for any entry that holds, ends or reduces an offer of its own owner's that its walk would end. Past 1,024 waiting Places, or while down, a Place does not wait.
 
+**Holders** ([1400](1400-waiting-for-a-holder.md)). Unless down, or it has under 4.5 s to live, a Place or Replace waits for an EARLIER waiter that holds a live offer better than its worst pick or its price to rest at, or any within its limit if it never rests and is short. If that waiter is a Place, an offer at that price counts too, also for a post-only order that would rest. It looks at the best 256 held offers, and holds meanwhile.
+Ends that let it in wait for it. From then on it waits only for holders that wait for no entry. When an order's own wait is over, the later Places that hold such offers let go, unless they wait for sweeps. Each has a Waits that holds nothing, and is then due.
+
 **Holds.** A Replace that waits, or a Place that waits for sweeps, holds from its arrival the picks of the one step that it would make then (a fok too, even if short). Any other Place only *wants* them. It holds nothing if it is post-only, has under 4.5 s to live or is a Replace behind its owner's Stop, or the market is down, or it is a Replace that would place nothing, or whose old order an earlier waiting End or Replace names.
 A Replace whose old order is still to be created by a waiting entry holds for its full signed size. When its own wait is over, or its old order has filled, it lets go; if it must then wait, it holds anew. One that began to wait while down holds anew once the book is up, no best bid and ask cross, and no parked order's turn is as early as its date. A hold ends with its offer. Held lots are not on offer, so later orders pass them, and may rest across them.
 

@@ -1,13 +1,21 @@
 # An order passes a held offer, and the holder takes nothing
 
-**Open.** Found by a tester on real peers, four times of four, and by the outside checker ([1201](../1201-the-checkers-rare-failures.md)). It needs no fault.
+**Partly fixed.** Found by a tester on real peers, four times of four, and by the outside checker ([1201](../1201-the-checkers-rare-failures.md)). It needs no fault.
 
-**How it shows.** An edit that crosses holds the best bid, at 100, while it waits for its fence or the market's delay. A later ioc passes that bid and sells at 96. The edit's old ask is then bought, so the edit places nothing. The bid at 100 was open throughout. With a second key anyone can do this on purpose.
+**How it showed.** An edit that crosses holds the best bid, at 100, while it waits for its fence or the market's delay. A later ioc passed that bid and sold at 96. The edit's old ask was then bought, so the edit placed nothing. With a second key anyone could do this on purpose.
 
-**What bounds it.** No order goes over 5% past held lots (D15), and a hold lasts only for its edit's wait.
+**Fix.** The order now [waits for the holder](../1400-waiting-for-a-holder.md).
 
-**Why it is not fixed.** D12 has later orders pass what is held, and nobody knows yet whether the edit will run. [1012](../1012-hidden-lots-and-crosses.md) has the other ways: every order waits for a holder, which was the jam that the one book ended, or the edit runs as soon as another order wants its lots, which takes an ask back ahead of its fence. A narrower wait, only where passing costs a worse price, was not tried.
+**What is left.** These still pass held lots, by at most 5% (D15):
 
-**The checker** holds a run to D12, so it does not call this a breach where it has the keeper's commits. Beside a replay it has none, and "best offer first" can.
+- A sweep. Its waits follow other rules, which keep rings out of several books.
+- A gtc with under 4.5 s to live. It may hold nothing, so it would lose its turn by waiting.
+- An order for which an end's fence waits, if the holder is itself waiting for an entry. That could be a ring.
+- An order that finds 1,024 others waiting, or 256 better held offers that it need not wait for. This has no test.
 
-**Test.** In `market`, `turns::known_issue_an_order_passes_an_offer_whose_holder_then_places_nothing`.
+An order that has waited can also pass an offer which came after it, and which a later edit holds. Its price is then no worse than on its arrival.
+
+**Tests,** in `market`'s `turns`. `no_order_passes_a_better_offer_whose_holder_then_places_nothing` and those after it pass. These are expected to fail:
+
+- `known_issue_a_sweep_or_an_order_with_seconds_to_live_passes_a_held_offer`
+- `known_issue_an_order_passes_a_holder_that_waits_for_an_edit_of_the_offer_which_it_takes`

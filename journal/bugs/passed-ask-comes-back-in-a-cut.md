@@ -6,4 +6,6 @@
 
 **Why it is not fixed.** A keeper that hears nothing cannot tell whether its ruling arrived. If it did not, the sender answers alone and lists no offer, so the ask must not end. The ask could instead stay aside until the sender is heard. Its owner's ends would then have to stop waiting for that word, or a cut would lock its escrow. That was not tried.
 
+**What holds meanwhile.** The answer is true. `healings::an_ask_that_an_answer_lists_as_ending_*` sends other owners' bids at four moments of such a cut. None gets the ask, which closes as `self_trade` at the healing. Staying aside would not close it sooner.
+
 **Test.** `known_issue_an_ask_that_its_owners_take_has_passed_comes_back_in_a_cut` in `market`.
