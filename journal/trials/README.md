@@ -212,3 +212,5 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 [keys/](keys/README.md) lets a key be renounced, changed and recovered.
 
 `previews.patch` is the first half of `previews-and-slow-member.patch`, on top of [the spare that stands in](../1270-the-spare-stands-in.md). `ordering.previews = false` turns it off. The replica's tests pass with it. It has had no pair of runs on like hosts since [1063](../1063-previews.md).
+
+`no-claim-past-an-own-ask.patch` has a bid that passes its owner's ask do without its claim ([the bug](../bugs/own-offer-stays-in-a-cut.md)).
