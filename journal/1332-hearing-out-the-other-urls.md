@@ -24,4 +24,4 @@ The first form of this made a maker's `fetch_fill` wait out a silent broker, and
 
 The port had also weakened two tests, which hid all this: seven liars had become three, and half a second of failing one "busy". Both cases are back. [An earlier entry](bugs/silent-broker-bars-an-expired-keys-cancel.md) had already rejected counting groups.
 
-The cost is that a true "private" takes a round trip to each URL in turn, where it took four. Liars still win against an honest broker that is down for over 5 s.
+The cost is that a true "private" takes a round trip to each URL in turn, where it took four. Liars still won against an honest broker that was down for over 5 s, [until that too was heard out](1430-a-broker-that-is-down-is-heard-out.md).

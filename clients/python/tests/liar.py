@@ -98,6 +98,7 @@ class Liar:
     def __init__(self, honest_url: str, session: aiohttp.ClientSession) -> None:
         self.honest, self.session, self.url = honest_url, session, ""
         self.lie: Lie = honest
+        self.is_down = False
         self.instead: dict[str, Handler] = {}
         self.asked, self.seen = list[Call](), list[Json]()
         self.tasks = list[asyncio.Future[Any]]()
@@ -113,6 +114,8 @@ class Liar:
                         await _tell(client, told)
             await client.close()
 
+        if self.is_down:
+            raise web.HTTPBadGateway
         self.handshakes.append(request)
         await (client := web.WebSocketResponse(max_msg_size=0)).prepare(request)
         async with self.session.ws_connect(self.honest + request.path, max_msg_size=0) as upstream:
@@ -129,6 +132,13 @@ class Liar:
                     task.cancel()
                 self.tasks += tasks
         return client
+
+    def go_down(self) -> None:
+        """Ends its sessions, and takes no others while `is_down`."""
+        self.is_down = True
+        for request in self.handshakes:
+            if request.transport:
+                request.transport.abort()
 
     def calls(self, kind: str) -> list[Call]:
         return [call for call in self.asked if call.kind == kind]
@@ -205,9 +215,7 @@ async def lying(honest_url: str) -> AsyncIterator[Liar]:
             proxy.url = str(server.make_url(""))
             yield proxy
             # Else the server waits for its clients to leave.
-            for request in proxy.handshakes:
-                if request.transport:
-                    request.transport.abort()
+            proxy.go_down()
     # A lie that has failed tests nothing.
     for fault in await asyncio.gather(*proxy.tasks, return_exceptions=True):
         if isinstance(fault, Exception):

@@ -15,6 +15,8 @@ from liar import (
     Call,
     Liar,
     after,
+    denying,
+    lying,
 )
 from test_founded import Founded
 from test_listings import add_tin, decide, restarted
@@ -142,6 +144,19 @@ async def test_a_new_asset_is_left_out_until_the_key_has_been_granted_there(
         with pytest.raises(hl.Refused, match="in TIN: "):
             await bot.cancel_all_orders()
     assert [it.symbol for it in await owner.fetch_open_orders()] == ["TIN/EUR"]
+
+
+async def test_liars_cannot_hide_an_order_in_a_new_asset_while_the_honest_broker_is_down(
+    dev: Dev, owner: hl.Client, liar: Liar
+) -> None:
+    await owner.create_order("TIN/EUR", "limit", "sell", 1, 90, client_id="hidden")
+    async with lying(dev.urls[4]) as other:
+        for each in (liar, other):
+            each.instead["Orders"] = denying("private", 3)
+        urls = [liar.url, other.url, f"{dev.urls[0]}/down"]
+        async with hl.Client(dev.network, urls, owner._key, timeout=10) as client:
+            with pytest.raises(hl.Private, match="have not answered"):
+                await client.fetch_open_order("hidden")
 
 
 async def test_a_slow_read_is_not_taken_for_a_missing_grant(

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import AsyncExitStack, aclosing
+from contextlib import AsyncExitStack, aclosing, suppress
 
 import pytest
 from aiohttp import web
@@ -120,22 +120,46 @@ async def test_history_is_called_pruned_only_on_an_honest_brokers_word(
     assert raised.type is error
 
 
-async def test_a_silent_broker_does_not_hold_up_word_that_an_account_is_private(
-    trader: NewTrader, brokers: Brokers
+@pytest.mark.parametrize("was_waited_out", [False, True])
+async def test_nor_one_that_is_down_for_seven_seconds(
+    dev: Dev, trader: NewTrader, brokers: Brokers, was_waited_out: bool
 ) -> None:
-    client = await trader(await brokers(*["private"] * 3, "mute"), timeout=3600)
-    with pytest.raises(hl.Private):
-        await asyncio.wait_for(last_change(client), 30)
+    async with lying(dev.urls[3]) as honest:
+        client = await trader([*await brokers("private", "private"), honest.url], timeout=10)
+        if was_waited_out:
+            honest.go_down()
+            with pytest.raises(hl.Private):
+                await last_change(client)
+            honest.is_down = False
+            await until_served(client)
+        client._set_timeout(120)
+        honest.go_down()
+        asyncio.get_running_loop().call_later(7, setattr, honest, "is_down", False)
+        assert (await last_change(client)).balance.total == 100_000
 
 
-async def test_a_broker_that_ignores_a_question_is_waited_out_only_once(
-    trader: NewTrader, brokers: Brokers
+async def until_served(client: hl.Client) -> None:
+    async with asyncio.timeout(60):
+        while True:
+            with suppress(hl.Private):
+                await last_change(client)
+                return
+
+
+@pytest.mark.parametrize("other", ["down", "mute", silence])
+async def test_a_broker_that_does_not_answer_is_waited_out_only_once_and_leaves_doubt(
+    trader: NewTrader, brokers: Brokers, other: str | Handler
 ) -> None:
-    client = await trader(await brokers("private", "private", silence), timeout=10)
-    with pytest.raises(hl.Private):
-        await last_change(client)
-    client._set_timeout(3600)
-    with pytest.raises(hl.Private):
+    client = await trader(await brokers(*["private"] * 4, other), timeout=10)
+    for timeout in (10, 3600):
+        client._set_timeout(timeout)
+        with pytest.raises(hl.Private, match="the others have not answered"):
+            await asyncio.wait_for(last_change(client), 30)
+
+
+async def test_the_word_of_all_brokers_leaves_none(trader: NewTrader, brokers: Brokers) -> None:
+    client = await trader(await brokers(*["private"] * 3), timeout=3600)
+    with pytest.raises(hl.Private, match="the brokers turned it down"):
         await asyncio.wait_for(last_change(client), 30)
 
 

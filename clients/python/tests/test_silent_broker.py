@@ -23,14 +23,16 @@ async def silent() -> AsyncIterator[str]:
         caller.close()
 
 
+@pytest.mark.parametrize("deniers", [1, 3])
 async def test_a_key_that_may_not_read_still_cancels(
-    dev: Dev, trader: NewTrader, liar: Liar, silent: str
+    dev: Dev, trader: NewTrader, liar: Liar, silent: str, deniers: int
 ) -> None:
     owner, key = await trader(), hl.Key.generate()
     liar.instead = dict.fromkeys(("Balances", "Holdings"), denying("private"))
     await owner.grant_key(key.public)
     async with hl.Client(dev.network, dev.urls, key, account=owner.account) as bot:
         order = await bot.create_order("BTC/EUR", "limit", "sell", 1, 2000)
-    async with hl.Client(dev.network, [liar.url, silent], key, account=owner.account) as bot:
-        await bot.cancel_order(order.id)
+    urls = [*(f"{liar.url}{'/' * at}" for at in range(deniers)), silent]
+    async with hl.Client(dev.network, urls, key, account=owner.account, timeout=3600) as bot:
+        await asyncio.wait_for(bot.cancel_order(order.id), 60)
     assert await owner.fetch_open_orders() == []

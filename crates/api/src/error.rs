@@ -183,6 +183,7 @@ impl From<Unserved> for Error {
     fn from(error: Unserved) -> Error {
         let reason = match error {
             Unserved::Rejected(reason) => reason,
+            Unserved::CalledPrivate => Reason::Private,
             Unserved::NotUpgraded => return Code::NotUpgraded.because(error),
             Unserved::Away => return Code::HistoryAway.because(error),
             Unserved::NoSuchHistory => {

@@ -56,8 +56,14 @@ impl Failure {
     /// The `reason` of a call that a group or broker of an earlier format would not know.
     pub const NOT_UPGRADED: &str = "not_upgraded";
 
+    /// The `reason` of `private` if some of the brokers have not said so.
+    pub const UNCONFIRMED: &str = "unconfirmed";
+
+    /// Whether that is certain.
     pub fn lacks_grant(&self) -> bool {
-        self.code == Code::Private || self.reason.as_deref() == Some(&word(Reason::NotAuthorised))
+        let reason = self.reason.as_deref();
+        self.code == Code::Private && reason != Some(Failure::UNCONFIRMED)
+            || reason == Some(&word(Reason::NotAuthorised))
     }
 
     pub fn resumed_at(self, cursor: impl ToString) -> Failure {
@@ -109,6 +115,9 @@ impl From<Error> for Failure {
             Error::NotOpen(_) => plain(Code::NotOpen),
             Error::Unserved(Unserved::Rejected(Reason::BadSignature)) => {
                 Code::Private.because("the signer gave no valid signature for this read")
+            }
+            Error::Unserved(Unserved::CalledPrivate) => {
+                Failure { reason: Some(Failure::UNCONFIRMED.into()), ..plain(Code::Private) }
             }
             Error::Unserved(why) if why.is_final() => plain(Code::Private),
             Error::Unserved(Unserved::NoSuchHistory) | Error::TooFarBehind => plain(Code::NotKept),

@@ -310,6 +310,11 @@ pub enum Unserved {
         "this was not sent, since its group or broker has yet to upgrade to a format that knows it"
     )]
     NotUpgraded,
+    /// Only a client that has its brokers by URL says this. Those that answered may all be liars.
+    #[error(
+        "some brokers call it private, and the others have not answered; try again once they do"
+    )]
+    CalledPrivate,
 }
 
 /// Brokers also say "busy" when they cannot tell whether some history is kept.
@@ -325,6 +330,9 @@ impl Unserved {
 
     /// Whether asking again, as the same reader, is of no use.
     pub fn is_final(self) -> bool {
-        matches!(self, Unserved::Rejected(Reason::Private | Reason::BadPass))
+        matches!(
+            self,
+            Unserved::Rejected(Reason::Private | Reason::BadPass) | Unserved::CalledPrivate
+        )
     }
 }

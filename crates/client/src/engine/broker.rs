@@ -274,6 +274,9 @@ impl Broker {
     }
 
     pub fn welcomed(&mut self, ready: bool) {
+        if self.is_absent() {
+            self.waited_out_until = 0;
+        }
         if self.is_connected() {
             self.link = Link::Up { ready };
         }

@@ -34,14 +34,14 @@ impl Job {
         self.attempt_at(peer).and_then(|it| it.excuse).is_some_and(Excuse::is_denial)
     }
 
-    /// When `broker` has had its time.
+    /// When `broker` has had its time. One that is down may be back before the call ends.
     fn gives_up_on(&self, broker: &Broker, now: Micros) -> Micros {
         let whole = self.hears_out_for.unwrap_or(SLOW_WITNESS);
         self.first_sent
-            + match (broker.is_absent(), now < broker.waited_out_until) {
-                (false, false) => whole,
-                (true, true) => 0,
-                _ => whole.min(SLOW_WITNESS),
+            + match now < broker.waited_out_until {
+                false => whole,
+                true if broker.is_absent() => 0,
+                true => whole.min(SLOW_WITNESS),
             }
     }
 }

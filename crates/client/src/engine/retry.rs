@@ -496,9 +496,9 @@ impl Core {
                     return false;
                 }
                 let ends_it = matches!(purpose, Purpose::Caller(_));
-                let is_doubted = self.is_by_url()
-                    && !self.has_honest_word(job, last)
+                let lacks_some = self.is_by_url()
                     && excuses().filter(|it| *it == last).count() < self.pool.most_brokers();
+                let is_doubted = lacks_some && !self.has_honest_word(job, last);
                 // Every walk back through history ends in a denial, so there an honest word is enough.
                 let needs_all =
                     self.is_by_url() && last.is_denial() && (is_doubted || !why.ends_history());
@@ -518,8 +518,12 @@ impl Core {
                 {
                     return false;
                 }
-                // Callers skip pruned history for good.
-                let why = if is_doubted && why.ends_history() { Unserved::Away } else { why };
+                // Callers skip pruned history for good, and look for no order in a private asset.
+                let why = match why {
+                    _ if is_doubted && why.ends_history() => Unserved::Away,
+                    Unserved::Rejected(Reason::Private) if lacks_some => Unserved::CalledPrivate,
+                    _ => why,
+                };
                 match purpose {
                     Purpose::Caller(tag) => self.reply(number, tag, Err(why)),
                     Purpose::Trace(_) => {}

@@ -22,9 +22,12 @@ impl Error {
         self.is_private() || matches!(self, Error::Refused { reason: Reason::NotAuthorised, .. })
     }
 
-    /// Whether custodians keep what was asked for from this handle's reader.
+    /// Whether custodians keep what was asked for from this handle's reader, or some brokers say so.
     pub fn is_private(&self) -> bool {
-        matches!(self, Error::Unserved(Unserved::Rejected(Reason::Private)))
+        matches!(
+            self,
+            Error::Unserved(Unserved::Rejected(Reason::Private) | Unserved::CalledPrivate)
+        )
     }
 }
 
