@@ -72,7 +72,7 @@ key would buy an asset that it could never sell.
 | Founders tell of every change, and their word always overrides | A thief who wins the founders, where the account is empty, takes a newcomer's whole reserve. |
 | **Each founder tells of the keys as they were when it admitted the newcomer** | Built. Once over half agree, that overrides whatever the first key has done there. Later changes are the client's to carry, as it now knows of the asset. |
 
-The newcomer's accounts start empty, but for its reserve, so a thief gains only [what is paid in before the word comes](bugs/first-key-acts-in-a-newcomer.md). That is seconds, unless half of the
+The newcomer's accounts start empty, but for its reserve, so a thief gains only [what is paid in before the word comes](trials/keys/first-key-acts-in-a-newcomer.md). That is seconds, unless half of the
 founders are away. One founder's word does nothing, not even a freeze: it would be a way to take another group's asset.
 
 ## Passes

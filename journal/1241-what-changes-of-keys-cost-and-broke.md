@@ -25,7 +25,7 @@ All three were on real peers, and all lay where keys meet an asset that joins, o
 | Find | Cause | Fix |
 |---|---|---|
 | A recovery key that had been refused took the account in a newcomer | One founder's word came after the refusal, and the command had skipped the newcomer, which showed no recovery key yet. | A founder takes its word back, and the command revokes everywhere. The command alone would have left the hole to any client that cannot reach the newcomer. |
-| A replaced key took a new asset's whole supply, with no fault | I had accepted the time before the founders' word because accounts start empty. The reserve does not. | Founders approve no asset whose reserve has a later key. [The rest is open](bugs/first-key-acts-in-a-newcomer.md). |
+| A replaced key took a new asset's whole supply, with no fault | I had accepted the time before the founders' word because accounts start empty. The reserve does not. | Founders approve no asset whose reserve has a later key. [The rest is open](trials/keys/first-key-acts-in-a-newcomer.md). |
 | A replaced first key wrote a row in its old account, by renouncing | A key's own state lives in the account that has its id. | No row. History keeps the request all the same, for the audit. |
 
 It also saw that an old key's switch for a session outlived a change. Those now end too.

@@ -231,6 +231,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 571 [What a key with no right is told](571-what-a-key-with-no-right-is-told.md)
 - 1240 [Renouncing, changing and recovering keys](1240-changing-an-accounts-key.md) *(not kept)*
 - 1241 [What changes of keys cost, and what a tester found](1241-what-changes-of-keys-cost-and-broke.md) *(not kept)*
+- 1431 [Why changes of keys are not in format 7](1431-why-keys-are-not-in-format-7.md)
 
 ## Privacy
 

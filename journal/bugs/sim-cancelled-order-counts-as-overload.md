@@ -14,3 +14,5 @@ The simulator counts every `NotSent` as turned away by brokers. A broker calls a
 **Test.** `known_issue_an_order_that_is_cancelled_while_it_waits_for_room_meets_overload`. The seed fails at `05e49989`, [passed for a while](sim-seeds-that-wait-too-long.md) with no fix, and fails again since [rounds changed](../1061-vote-first.md): the same replacement, cancelled 15 ms after it was called for.
 
 Since [the spare stands in](../1270-the-spare-stands-in.md) that seed passes again with no fix, **so this bug has no failing test**. For a few commits 9244758 failed in its place: an order was cancelled 4 ms after it was called for, and ended as `NotSent`, while its broker's group was cut off from the order's. A scene of that would not depend on a seed.
+
+**Traced since.** The seed failed again with [the trial of keys](../1431-why-keys-are-not-in-format-7.md). With that one cancel left out, the replacement was admitted 96 ms after it was called for, and the seed passed. So no broker had refused it, and the check is wrong. That trial's patch has it pass over an unsent order that its own client cancelled within 250 ms.

@@ -1,19 +1,15 @@
 # Renouncing, changing and recovering keys
 
-[1240](../../1240-changing-an-accounts-key.md) has the design, and [1241](../../1241-what-changes-of-keys-cost-and-broke.md) the cost and a tester's finds.
+[1240](../../1240-changing-an-accounts-key.md) has the design, and [1241](../../1241-what-changes-of-keys-cost-and-broke.md) the cost and the first tester's finds. [1431](../../1431-why-keys-are-not-in-format-7.md) says why it is not merged.
 
-- `1-keys.patch` applies to `9d6fa1b1`. It has all three features in the ledger, the rows, the audit, the checker's decoder, statements, the Rust
-  client, the command line, HTTP, `crates/calls`, TypeScript, the vectors, the changelog and the manual.
-- `2-python.patch` has the five Python calls and their tests. It needs the Python client that runs on `crates/calls`, which is not merged yet.
-  It also mends a test of that client's that does not compile, and the script that writes its types.
+- `keys.patch` applies to the commit that added it. It has all three features in the ledger, the audit, the checker's decoder, the vectors and every client. It also mends two checks of the simulator, which its pinned seeds need.
+- `manual.patch` has the rules O19 to O21 and L10, and the text for users. It was written for the manual of `9d6fa1b1`, and is only to read.
 
 ## What it lacks
 
-1. **Python, until that client is merged.** The present one has no such calls, and cannot decode the reason `key_ended`. Its `test_vectors.py` was not run
-   with the new vectors, and will probably fail. That is the only reason that this is a patch. Beside the new client, drop the first patch's line in `mirrors.rs`.
-2. The first patch passes clippy by itself, but all its tests ran with the new client underneath.
-3. Its `calls.d.ts` was merged by hand. Write that again with `UPDATE_TYPES=1`.
-4. The TypeScript test passed against `harbourline page`, and never on WebAssembly.
-5. Not run: the simulator's and the peer's tests, the command line's other than those of keys, privacy and one joining, the checker's own, and the fuzzer's. The whole of the ledger's passed before the tester's finds were mended, and 152 of them after.
-6. Nothing tests a change of keys beside pruned history, or a crash while orders are ending, other than from the ledger's checkpoints.
-7. The tester saw the first build. The mends passed two of its three scripts, and the third has a ledger test. Nobody new has tried them.
+1. A replaced key can end its successor's offers, from an asset that the change has not reached.
+2. An asset that joins during a recovery's delay keeps the lost key.
+3. [A replaced key acts in an asset that has only just joined](first-key-acts-in-a-newcomer.md).
+4. A change to a former key says "run this again", though it can never succeed.
+5. Nobody but their author has read the two changes to the simulator's checks.
+6. Its tests last ran before every order that is turned away was barred, and it has not been compiled since. Not run: the outside checker on real peers, and the command line's tests of upgrades.

@@ -1,6 +1,6 @@
 # A replaced key acts in an asset that has only just joined
 
-**Open,** and only in [the patch that changes keys](../trials/keys/README.md). Found by [the design](../1240-changing-an-accounts-key.md#assets-that-join-later), and shown in the ledger's tests.
+**Open,** and only in [the patch that changes keys](README.md). Found by [the design](../../1240-changing-an-accounts-key.md#assets-that-join-later), and shown in the ledger's tests.
 
 **How it shows.** An owner replaces a leaked key in every asset. Another asset joins. Until over half of the founders have reached it,
 the old key is still the owner's there, and can spend what the account has. Their word then takes the account back, with its orders and grants, but no payment.
