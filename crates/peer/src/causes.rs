@@ -30,6 +30,7 @@ impl Cause {
             PeerMessage::Input(Input::Stream(_) | Input::Word(_)) => Cause::Streams,
             PeerMessage::Input(_) | PeerMessage::Claim(_) => Cause::Requests,
             PeerMessage::Rejected { .. }
+            | PeerMessage::Held(_)
             | PeerMessage::Stale { .. }
             | PeerMessage::Opened { .. } => Cause::Answers,
             _ => Cause::Upkeep,

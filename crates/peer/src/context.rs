@@ -31,6 +31,8 @@ pub struct Counters {
     pub brokered: u64,
     /// Inputs sent again by another route.
     pub resent: u64,
+    /// Inputs whose senders were told to send fewer.
+    pub held: u64,
     /// Inputs turned away.
     pub rejected: u64,
     /// Other groups' stream extracts for which the queue had no room. They come again (R2).

@@ -1,17 +1,8 @@
 //! Tells the inputs and messages that a fill may be waiting on from those that can wait.
 
 use harbourline_types::{
-    Action, Extract, GroupId, Input, Message, PanelStep, Record, Request, Step, TimeInForce, codec,
+    Action, Extract, GroupId, Message, PanelStep, Record, Request, Step, TimeInForce, codec,
 };
-
-/// Whether `input` may pass its owner's earlier orders. A cancel that does so bars its order (O5),
-/// but a cancel-all would leave them to rest.
-pub fn may_overtake(input: &Input) -> bool {
-    let Input::Request { request, .. } = input else { return false };
-    request.request.actions.iter().all(|(_, it)| {
-        matches!(it, Action::Cancel { .. } | Action::CancelNamed { .. }) || it.is_bar()
-    })
-}
 
 /// Whether `request` may fill at once, by the kinds of its actions.
 pub fn may_take(request: &Request) -> bool {
@@ -46,26 +37,5 @@ pub fn is_rescue(message: &Message) -> bool {
         Message::Pair(_, step) => matches!(step, Step::Decided(_)),
         Message::Pins(pins) => pins.is_repeat,
         other => other.panel_step().is_some_and(|step| *step != PanelStep::Forget),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use harbourline_types::{ActionId, Digest, PeerId, fixture};
-
-    #[test]
-    fn a_cancel_all_keeps_its_place_behind_its_owners_orders() {
-        let (key, group) = (fixture::trader_key(0), GroupId(0));
-        let overtakes = |actions: &[&Action]| {
-            let actions = (1..).zip(actions.iter().copied().cloned()).collect();
-            let request = Request::new(key.public(), group, 1, actions);
-            let request = request.sign(&Digest::ZERO, &key).into();
-            may_overtake(&Input::Request { request, broker: PeerId(0) })
-        };
-        let one = Action::Cancel { order: ActionId::new(group, 1, &key.public(), 9) };
-        let all = Action::CancelAll { market: None };
-        assert!(overtakes(&[&one, &one]));
-        assert!(!overtakes(&[&all]) && !overtakes(&[&one, &all]));
     }
 }

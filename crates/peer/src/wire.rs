@@ -110,6 +110,8 @@ pub enum PeerMessage {
         account: harbourline_types::Account,
         expiry: Box<Expiry>,
     },
+    /// The input whose first action this is will be ordered, but its sender should send fewer like it.
+    Held(ActionId),
 }
 
 /// From which group time on `key` may see no commit, by the ledger at the time `as_of`.

@@ -26,7 +26,7 @@ pub struct Settings {
     pub pacing: Pacing,
     /// Encoded inputs that may wait for a block. Past this, `submit` refuses.
     pub max_queue_bytes: usize,
-    /// A block takes no further input once it holds this many bytes of them.
+    /// A block takes no further input once it holds this many bytes of new work.
     pub block_bytes: usize,
     /// A commit with this many bytes of inputs is executed on another thread.
     pub large_commit_bytes: usize,
@@ -75,9 +75,6 @@ impl Default for Settings {
 /// How soon an input should start a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// Urgent, and if more than a block's worth waits, it joins the first block. Such inputs may
-    /// make that block twice the usual size.
-    Foremost,
     /// Someone waits for it: start a wave as soon as the pacing allows.
     Urgent,
     /// It may wait up to [`Pacing::lazy_wait`] for a wave that starts anyway.

@@ -2,6 +2,7 @@
 
 mod baskets;
 mod healing;
+mod hub;
 mod sites;
 mod standing_in;
 mod strain;

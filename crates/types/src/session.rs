@@ -60,6 +60,11 @@ pub enum ClientMessage {
     Cancels(ActionId),
 }
 
+impl ClientMessage {
+    /// Set in the token of a `WantRoom` whose request will be sealed. A broker of format 6 only echoes it.
+    pub const TO_TAKE: u64 = 1 << 63;
+}
+
 /// A request for certified history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fetch {

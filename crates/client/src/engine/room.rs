@@ -132,6 +132,8 @@ impl Core {
 
     fn wish(&mut self, at: (PeerId, GroupId), actions: usize, batch: Option<Batch>) -> u64 {
         let ((first, group), now, token) = (at, self.now.monotonic, self.jobs.take_number());
+        let may_take = batch.as_ref().is_some_and(|batch| batch.may_take);
+        let token = if may_take { token | ClientMessage::TO_TAKE } else { token };
         let mut wait = ROOM_WITHIN;
         if let Some(Batch { request, ids, .. }) = &batch {
             let left = request.admit_by.saturating_sub(self.group_time(self.now, group));

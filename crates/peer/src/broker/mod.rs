@@ -17,6 +17,7 @@ use crate::admission::intake::{destination, ids};
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::routing::Routing;
+use crate::routing::pairing::{ROUTES, route_after};
 use crate::sampling::Point;
 use crate::shared::Shared;
 use fetches::Fetches;
@@ -61,6 +62,16 @@ fn send_by(
     } else {
         shared.forward(cx, next, input, urgent);
     }
+}
+
+/// An answer that takes this long has its group's members pinged again, if that is due. One may have moved.
+const SLOW_ANSWER: Micros = 400_000;
+
+/// The next open route to `group` after `seat`, if there is one.
+fn other_route(cx: &Context, shared: &mut Shared, group: GroupId, seat: Seat) -> Seat {
+    let closed = shared.routing.health.closed(cx.now.monotonic, group);
+    let mut others = (1..ROUTES).map(|step| route_after((cx.group(), group), seat, step));
+    others.find(|seat| !closed[seat.index()]).unwrap_or(seat)
 }
 
 impl Broker {
@@ -129,7 +140,10 @@ impl Broker {
         sent: Input,
     ) {
         let (now, urgent) = (cx.now.monotonic, outgoing.1);
-        let seat = shared.routing.seat(now, group);
+        let mut seat = shared.routing.seat(now, group);
+        if self.room.doubts(now, group, seat) {
+            seat = other_route(cx, shared, group, seat);
+        }
         if let Some(first) = first {
             self.requests.sent(now, &shared.routing.table, *first, outgoing, seat);
         }
@@ -220,14 +234,26 @@ impl Broker {
             _ => (Answer::Receipt, &mut self.stages.receipt),
         };
         let (now, by) = (cx.now.monotonic, routing.health.route_of(from));
-        let Some((sent, input)) = self.requests.answered(now, &mut routing.table, &id, answer, by)
+        let Some((sent, lane)) = self.requests.answered(now, &mut routing.table, &id, answer, by)
         else {
             return;
         };
-        self.room.answered(cx, routing, group, (&input, sent), answer);
+        if now - sent > SLOW_ANSWER && group != cx.group() {
+            routing.seat_for_words(now, group);
+        }
+        self.room.answered((sent, now), group, lane);
         timer.record(sent, now);
         if answer == Answer::Fill {
             cx.sampler.brokered(now, &id, Point::Answered);
+        }
+    }
+
+    /// Takes the word of the route `by` that the input whose first action is `id` has met a closing valve.
+    pub fn held(&mut self, now: Micros, by: Seat, id: &ActionId) {
+        if let Some(input) =
+            self.requests.awaited(id).filter(|_| self.requests.route(id) == Some(by))
+        {
+            self.room.held(now, (id.group, by), input);
         }
     }
 

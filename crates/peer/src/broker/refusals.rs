@@ -2,13 +2,13 @@
 
 use super::private::{REFUSALS, is_private};
 use super::requests::Outgoing;
-use super::{Broker, send_by};
+use super::{Broker, other_route, send_by};
 use crate::admission::quota::is_protective;
 use crate::context::Context;
 use crate::feeds::tombstones::Tombstones;
 use crate::outbox::Asker;
 use crate::outbox::bundle::Source;
-use crate::routing::pairing::{ROUTES, route_after};
+use crate::routing::pairing::ROUTES;
 use crate::shared::Shared;
 use harbourline_types::{ActionId, Extract, Input, PeerId, Reason, Seat, Verifier};
 
@@ -40,6 +40,9 @@ impl Broker {
         let is_denial = matches!(reason, Reason::Private | Reason::BadPass)
             && awaited.is_some_and(|input| is_private(cx, input));
         let is_load = reason == Reason::Overloaded;
+        if let Some(input) = awaited.filter(|_| is_load) {
+            self.room.held(now, (group, by), input);
+        }
         let tries = match is_load && !awaited.is_some_and(is_protective) {
             true => 2,
             false if is_denial => REFUSALS,
@@ -75,10 +78,7 @@ impl Broker {
         (refuser, first): (Seat, &ActionId),
         outgoing: Outgoing,
     ) {
-        let closed = shared.routing.health.closed(cx.now.monotonic, first.group);
-        let mut others =
-            (1..ROUTES).map(|step| route_after((cx.group(), first.group), refuser, step));
-        let seat = others.find(|seat| !closed[seat.index()]).unwrap_or(refuser);
+        let seat = other_route(cx, shared, first.group, refuser);
         let Some(sealed) = self.seals.seal(&outgoing) else { return self.requests.withdraw(first) };
         self.requests.went_by(first, seat);
         send_by(cx, shared, (first.group, seat), (sealed, outgoing.1));

@@ -1,13 +1,14 @@
 //! Clients' inputs that have had no answer, kept to be sent again by another route (G4).
 
 use super::openings::Openings;
+use super::way::Lane;
 use crate::Map;
-use crate::priority::may_overtake;
 use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
 use crate::routing::table::RouteTable;
 use harbourline_flow::Due;
+use harbourline_replica::may_overtake;
 use harbourline_types::{ActionId, GroupId, Input, Micros, SEATS, Seat};
 use hashbrown::hash_map::Entry;
 use std::collections::VecDeque;
@@ -67,7 +68,7 @@ pub struct Requests {
 }
 
 /// Whether `input` travels sealed.
-fn is_taker(input: &Input) -> bool {
+pub fn is_taker(input: &Input) -> bool {
     match input {
         Input::Request { request, .. } => {
             request.request.actions.iter().any(|(_, it)| it.only_takes())
@@ -125,8 +126,7 @@ impl Requests {
         }
     }
 
-    /// Notes an answer that came by the route `by`, and gives its input, with the time at which it
-    /// was first sent.
+    /// Notes an answer that came by the route `by`, and gives when its input was first sent, and its lane.
     pub fn answered(
         &mut self,
         now: Micros,
@@ -134,7 +134,7 @@ impl Requests {
         id: &ActionId,
         answer: Answer,
         by: Seat,
-    ) -> Option<(Micros, Input)> {
+    ) -> Option<(Micros, Lane)> {
         let Entry::Occupied(entry) = self.outstanding.entry(*id) else { return None };
         // Anyone can give a read the id of an action.
         let acts = matches!(entry.get().outgoing.0, Input::Request { .. } | Input::Sealed { .. });
@@ -163,7 +163,7 @@ impl Requests {
         let is_timed = !may_have_dropped
             || self.late[id.group.index()].replace(by).is_some_and(|last| last != by);
         table.answered(now, (id.group, by), sent, (is_timed && tells_speed).then_some(as_a_fill));
-        Some((entry.first_sent, entry.outgoing.0))
+        Some((entry.first_sent, Lane::of(&entry.outgoing.0)))
     }
 
     /// Notes that the seal whose first action is `id` has been opened, and leaves a route that drops seals.

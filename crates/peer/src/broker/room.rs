@@ -1,20 +1,19 @@
-//! The one place where load is shed. An input that its group's window has no room for waits here,
-//! where it holds no lock and costs no hop. Clients are then told to ask before they sign.
+//! The one place where load is shed. An input that its group has no room for waits here, where it
+//! holds no lock and costs no hop. Clients are then told to ask before they sign.
 
 use super::Broker;
-use super::requests::{Answer, Outgoing};
-use super::way::{Allowance, LONGEST_CALM_WAIT, Lane, Way};
+use super::requests::Outgoing;
+use super::way::{Lane, Way};
 use crate::Map;
 use crate::admission::quota::weight;
 use crate::context::Context;
 use crate::outbox::Asker;
-use crate::routing::Routing;
 use crate::shared::Shared;
 use harbourline_flow::{Due, Generations};
 use harbourline_types::io::SessionId;
 use harbourline_types::{
-    ActionId, BrokerMessage, Digest, GroupId, Input, Micros, Query, Read, Reason, Tag, codec,
-    limits,
+    ActionId, BrokerMessage, ClientMessage, Digest, GroupId, Input, Micros, Query, Read, Reason,
+    Seat, Tag, codec, limits,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,8 +23,6 @@ const TICK: Micros = 20_000;
 const MOST_WAITING: (u64, u64) = (1 << 19, 16);
 /// Room that was given counts for between one and two of these.
 const GIVEN_FOR: Micros = 500_000;
-/// A fence is allowed so many ms and round trips. To allow its longest wait would hide an overload.
-const FENCE_TAKES: (u64, u64) = (50, 12);
 
 /// A client's input, on its way in.
 pub struct Arrival {
@@ -38,9 +35,11 @@ pub struct Arrival {
     pub is_called_cancel: bool,
 }
 
+type Whose = (SessionId, GroupId);
+
 enum Waiter {
     Signed(Arrival),
-    Unsigned { token: u64, actions: u64 },
+    Unsigned { token: u64, actions: u64, lane: Lane },
 }
 
 #[derive(Default)]
@@ -51,9 +50,7 @@ pub struct Room {
     due: Due,
     swept_at: Micros,
     /// The actions for which each session has been given room, and has yet to send.
-    given: Generations<BTreeMap<(SessionId, GroupId), u64>>,
-    /// The round trip within the broker's own group, without its queueing.
-    pub distance: Micros,
+    given: Generations<BTreeMap<(Whose, Lane), u64>>,
 }
 
 impl Room {
@@ -71,36 +68,27 @@ impl Room {
         self.due.at()
     }
 
-    /// Notes that `group` has answered `input`, which was first sent at `sent`.
-    pub fn answered(
-        &mut self,
-        cx: &Context,
-        routing: &mut Routing,
-        group: GroupId,
-        (input, sent): (&Input, Micros),
-        answer: Answer,
-    ) {
-        let (now, way) = (cx.now.monotonic, self.ways.entry(group).or_default());
-        if now - sent > LONGEST_CALM_WAIT || way.is_far() {
-            way.set_distance(routing.distance_to(now, group));
-        }
-        // A cancel's or a replacement's answer may be held back by its market's rule.
-        let wait = cx.genesis.cancel_wait_in(group);
-        let fence = FENCE_TAKES.0 + FENCE_TAKES.1 * self.distance / 1000;
-        let held = fence.clamp(wait.delay, harbourline_types::FENCED);
-        let slack = cx.tuning.limits.overload_after_ms.saturating_add(held).saturating_mul(1000);
-        let allowed = Allowance { slack, distance: self.distance };
-        match answer.is_timed(input) {
-            true => way.answered((sent, now), (Lane::of(input), weight(input), answer), allowed),
-            false => way.passed((sent, now), Lane::of(input)),
-        }
+    /// Notes that `group` has answered an input of `lane`, which was first `sent` then.
+    pub fn answered(&mut self, (sent, now): (Micros, Micros), group: GroupId, lane: Lane) {
+        let way = self.ways.entry(group).or_default();
+        way.answered((sent, now), lane);
         if way.waiting() > 0 {
             self.due.by(now);
         }
     }
 
+    /// Notes the word of the route `by` that `group` is holding `input` back.
+    pub fn held(&mut self, now: Micros, (group, by): (GroupId, Seat), input: &Input) {
+        self.ways.entry(group).or_default().held(now, by, Lane::of(input), weight(input));
+    }
+
+    /// Whether the route `seat` alone has said so of late. Inputs then try another.
+    pub fn doubts(&self, now: Micros, group: GroupId, seat: Seat) -> bool {
+        self.ways.get(&group).is_some_and(|way| way.doubts(now, seat))
+    }
+
     /// Uses up room that was given for so many `actions`; false if too little is left.
-    fn spend(&mut self, now: Micros, whose: (SessionId, GroupId), actions: u64) -> bool {
+    fn spend(&mut self, now: Micros, whose: (Whose, Lane), actions: u64) -> bool {
         self.given.at(now, GIVEN_FOR, |_| false);
         let has_enough = self.given.iter().filter_map(|it| it.get(&whose)).sum::<u64>() >= actions;
         let mut owed = if has_enough { actions } else { 0 };
@@ -143,7 +131,9 @@ impl Broker {
         let (now, input) = (cx.now.monotonic, &arrival.outgoing.0);
         let lane = if arrival.is_called_cancel { Lane::SealedCancels } else { Lane::of(input) };
         let (weight, actions) = (weight(input), actions_in(input));
-        if lane == Lane::Orders && self.room.spend(now, whose, actions) {
+        // A client of format 6 does not say that it may take. A quote cannot use a taker's room.
+        let mut lanes = Lane::NEW_WORK.into_iter().skip_while(|given| *given != lane);
+        if lanes.any(|given| self.room.spend(now, (whose, given), actions)) {
             let way = self.room.ways.entry(group).or_default();
             way.occupy(now, lane, weight.saturating_sub(actions));
             return self.forward(cx, shared, whose, arrival);
@@ -159,11 +149,12 @@ impl Broker {
         whose @ (client, group): (SessionId, GroupId),
         (token, actions): (u64, u64),
     ) {
-        let waiter = Waiter::Unsigned { token, actions };
+        let lane = if token & ClientMessage::TO_TAKE != 0 { Lane::Takers } else { Lane::Orders };
+        let waiter = Waiter::Unsigned { token, actions, lane };
         if !cx.exists(group) || !(1..=limits::MAX_ACTIONS as u64).contains(&actions) {
             return refuse(cx, shared, client, waiter, Reason::Malformed);
         }
-        self.enter(cx, shared, whose, (Lane::Orders, actions), waiter);
+        self.enter(cx, shared, whose, (lane, actions), waiter);
     }
 
     fn enter(
@@ -201,9 +192,9 @@ impl Broker {
     ) {
         match waiter {
             Waiter::Signed(arrival) => self.forward(cx, shared, whose, arrival),
-            Waiter::Unsigned { token, actions } => {
+            Waiter::Unsigned { token, actions, lane } => {
                 let given = self.room.given.at(cx.now.monotonic, GIVEN_FOR, |_| false);
-                *given.entry(whose).or_default() += actions;
+                *given.entry((whose, lane)).or_default() += actions;
                 cx.outbox.sessions.send(whose.0, BrokerMessage::Room { token, refusal: None });
             }
         }

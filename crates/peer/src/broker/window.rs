@@ -1,28 +1,32 @@
-//! How much a broker may have under way to one group. The group grants it by answering.
+//! How much of one kind of input a broker may have under way to one group.
 //!
-//! A window is what the group has lately answered in the time that an answer may take. So it follows
-//! the group's speed from below, whichever queue is the slow one, and needs nobody's word.
+//! Answers earn a window that is wide enough for a failover, since a late answer may be due to distance, a
+//! disk or a fault. Only the group knows when it is load. Its valve then says so, and the window is narrowed
+//! until answers are prompt again. See journal 1251.
 
 use harbourline_types::Micros;
 use std::collections::VecDeque;
 
-/// In actions: what may go at once to a group that shows no queue.
-const BURST: u64 = 64;
-/// Answers count for about this long. A shorter memory follows each hitch, and lets orders in by bursts.
-const MEMORY: f64 = 3_000_000.0;
-/// A silence counts for no more than so many allowed waits, so most of a window outlasts a cut.
-const LONGEST_GAP: u64 = 3;
-/// A group is at ease while its answers take less than this share of what they may.
-const AT_EASE: f64 = 0.8;
-/// What a group has carried at ease may go on until it takes this much longer than is allowed. So a
-/// hitch, a failover or a slow spell makes no order wait here, and a surge gains little by it.
-const SLOW_SPELL: f64 = 1_000_000.0;
-/// That rate is forgotten in about this time, unless waits are longer still or orders are refused.
-const EASE_LASTS: f64 = 30_000_000.0;
-/// In actions: what chance may add to a small rate meanwhile.
-const CHANCE: f64 = 8.0;
-/// No answer counts as later than this, since it may have waited for a group that was cut off.
-const MOST_LATE: f64 = 2_000_000.0;
+/// A window is what the group answers in the first of these, by its rate over about the second.
+const EARNED_FOR: f64 = 1_000_000.0;
+const MEMORY: f64 = 4_000_000.0;
+/// A silence counts for no longer than this, so most of a window outlasts a cut.
+const LONGEST_GAP: Micros = 1_000_000;
+/// In actions: what may go beyond that, and beyond half as much again as the last time, while answers are prompt.
+const BURST: u64 = 12;
+/// They are prompt within twice the quickest of late, and this long. Before any answer, the second stands for that.
+const PROMPT: (Micros, Micros) = (50_000, 400_000);
+/// An input that is held back narrows a window by this share of itself, down to the second.
+const CUT: f64 = 0.15;
+const NARROWEST: f64 = 2.0;
+/// An answer moves a narrowed window by up to these shares of itself, as it is late or early.
+const STEP: (f64, f64) = (0.5, 0.2);
+/// It also gains so many actions in each round trip, so all brokers' windows come to be equal.
+const EVENING: f64 = 2.0;
+/// An answer may be later by this share of the time since an input was last held back.
+const RELENTING: f64 = 0.2;
+/// A window is free again once inputs that were sent so long after that have passed, unless orders are refused.
+const NARROW_FOR: Micros = 1_500_000;
 
 /// What was sent in one turn.
 struct Sent {
@@ -36,69 +40,66 @@ struct Sent {
 pub struct Window {
     /// Whether its line is refusing orders. A lull in an overload must not let bursts in.
     pub is_refusing: bool,
-    narrowest: u64,
+    /// What needs no earning.
+    given: u64,
+    /// While it is narrowed, answers may take this long beyond twice the quickest.
+    slack: Micros,
     earned: f64,
     earned_at: Micros,
-    /// The actions a microsecond that the group carried when it was last at ease.
-    usual: f64,
-    /// The means of recent waits, and of what those were allowed.
-    wait: f64,
-    allowed: f64,
+    /// When an input was last held back, while that counts. Only what has been earned may then be under way.
+    narrowed_at: Option<Micros>,
     /// All that was sent after the last input to be answered. What that one has passed takes no
     /// more room: it waits in the ledger, or was junk, which gets no answer.
     sent: VecDeque<Sent>,
     under_way: u64,
     /// How much was under way with that input.
     carried: u64,
-    /// When such inputs were sent, and when they were answered.
-    passes: VecDeque<(Micros, Micros)>,
+    /// How long that input took, and the quickest of late.
+    last_wait: Micros,
+    quickest: Option<Micros>,
 }
 
 impl Window {
-    pub fn new(narrowest: u64) -> Window {
-        Window { narrowest, ..Window::default() }
+    pub fn new((given, slack): (u64, Micros)) -> Window {
+        Window { given, slack, ..Window::default() }
     }
 
-    pub fn width(&self) -> f64 {
-        self.narrowest as f64 + self.earned
+    fn width(&self, now: Micros) -> f64 {
+        if self.narrowed_at.is_some() {
+            return self.earned;
+        }
+        let oldest = self.sent.front().map_or(0, |first| now - first.at);
+        let is_prompt =
+            oldest.max(self.last_wait) < 2 * self.quickest.unwrap_or(PROMPT.1) + PROMPT.0;
+        let burst = if is_prompt && !self.is_refusing { BURST + self.carried * 3 / 2 } else { 0 };
+        (self.given as f64 + self.earned).max(burst as f64)
     }
 
     pub fn is_idle(&self) -> bool {
         self.sent.is_empty()
     }
 
-    /// The width counts `stretch` times. A burst or a rise may go beyond that, unless answers are slow,
-    /// or the group has yet to get past what was sent before the time `due`.
-    pub fn has_room(&self, stretch: f64, due: Micros) -> bool {
-        let chance = if self.is_refusing { 0.0 } else { CHANCE };
-        let usual = self.usual * (self.allowed + SLOW_SPELL) + chance;
-        let shows_no_queue = self.is_at_ease() && self.sent.front().is_none_or(|it| it.at >= due);
-        (self.under_way as f64) < (self.width() * stretch).max(usual)
-            || shows_no_queue && self.under_way < BURST + self.carried * 3 / 2
+    pub fn has_room(&self, now: Micros) -> bool {
+        (self.under_way as f64) < self.width(now)
     }
 
-    fn is_at_ease(&self) -> bool {
-        self.wait <= if self.is_refusing { AT_EASE / 2.0 } else { AT_EASE } * self.allowed
+    fn fade(&mut self, now: Micros, longest_gap: Micros) {
+        let gap = (now - std::mem::replace(&mut self.earned_at, now)).min(longest_gap);
+        if self.narrowed_at.is_none() {
+            self.earned *= MEMORY / (MEMORY + gap as f64);
+        }
     }
 
-    /// Ends a gap in which the group has got past so much `weight`.
-    fn fade(&mut self, now: Micros, longest_gap: Micros, weight: u64) {
-        let gap = (now - std::mem::replace(&mut self.earned_at, now)).min(longest_gap) as f64;
-        self.earned *= MEMORY / (MEMORY + gap);
-        let (span, weight) = match self.is_refusing {
-            _ if self.wait > self.allowed + SLOW_SPELL => (SLOW_SPELL, 0),
-            true => (MEMORY, 0),
-            false if self.is_at_ease() => (MEMORY, weight),
-            false => (EASE_LASTS, 0),
-        };
-        self.usual = (self.usual * span + weight as f64) / (span + gap);
+    /// Notes that nothing was held back up to `time`.
+    fn relent(&mut self, time: Micros) {
+        self.narrowed_at.take_if(|at| time > *at + NARROW_FOR && !self.is_refusing);
     }
 
     pub fn occupy(&mut self, now: Micros, weight: u64) {
         if self.is_idle() {
-            // How late the group was says less, the longer it has had nothing to do.
-            self.wait *= MEMORY / (MEMORY + (now - self.earned_at) as f64);
-            self.fade(now, Micros::MAX, 0);
+            self.last_wait = self.last_wait.saturating_sub(now - self.earned_at);
+            self.relent(now);
+            self.fade(now, Micros::MAX);
         }
         self.under_way += weight;
         let weight =
@@ -106,42 +107,45 @@ impl Window {
         self.sent.extend((weight > 0).then_some(Sent { at: now, weight, among: self.under_way }));
     }
 
-    fn earn(&mut self, weight: u64, time: f64) {
-        self.earned = (self.earned + weight as f64 * time / MEMORY).max(0.0);
-    }
-
-    /// Notes that the group has got past all that was `sent` by then, which was `allowed` so long.
-    pub fn pass(&mut self, (sent, now): (Micros, Micros), allowed: Micros) {
-        if self.sent.front().is_none_or(|first| sent < first.at) {
-            return;
-        }
+    /// Notes that the group has got past all that was `sent` by then.
+    pub fn pass(&mut self, sent: Micros, now: Micros) {
         let before = self.under_way;
         while let Some(passed) = self.sent.pop_front_if(|it| it.at <= sent) {
             (self.under_way, self.carried) = (self.under_way - passed.weight, passed.among);
-            self.earn(passed.weight, allowed as f64);
         }
-        self.fade(now, LONGEST_GAP.saturating_mul(allowed), before - self.under_way);
-        if self.is_at_ease() && now - sent <= allowed {
-            self.earned = self.earned.max(self.carried.min(BURST) as f64);
+        let weight = (before - self.under_way) as f64;
+        if weight == 0.0 {
+            return;
         }
-        self.passes.pop_back_if(|(_, at)| *at == now);
-        while self.passes.pop_front_if(|(_, at)| (now - *at) as f64 > MEMORY).is_some() {}
-        self.passes.push_back((sent, now));
+        self.fade(now, LONGEST_GAP);
+        self.last_wait = now - sent;
+        let may_rise = self.narrowed_at.is_none() && !self.is_refusing;
+        let quickest = match self.quickest.unwrap_or(self.last_wait) {
+            // One quick answer proves little, since another broker may have asked for it earlier.
+            quickest if self.last_wait < quickest => quickest - (quickest - self.last_wait) / 8,
+            quickest if may_rise => self.last_wait.min(quickest + quickest / 64 + 1),
+            quickest => quickest,
+        };
+        self.quickest = Some(quickest);
+        let Some(narrowed_at) = self.narrowed_at else {
+            self.earned += weight * EARNED_FOR / MEMORY;
+            return;
+        };
+        let aim = (2 * quickest + self.slack) as f64
+            + RELENTING * sent.saturating_sub(narrowed_at) as f64;
+        let (wait, width) = (self.last_wait as f64, self.width(now));
+        let step = (STEP.0 * (aim - wait) / aim.max(wait)).min(STEP.1);
+        let unused_from = 2 * self.carried + self.given;
+        self.earned = (width + weight * step + EVENING * (weight / width).min(1.0))
+            .clamp(NARROWEST, unused_from as f64);
+        self.relent(sent);
     }
 
-    /// Notes the answer to an input that has been passed, and was `allowed` to take so long. It pays for
-    /// its wait since then, beyond the `further` time that its commits may take.
-    pub fn answered(
-        &mut self,
-        (sent, now): (Micros, Micros),
-        weight: u64,
-        (allowed, further): (Micros, Micros),
-    ) {
-        let say = (2.0 * weight as f64 / self.carried.max(16) as f64).min(1.0);
-        self.wait += (((now - sent) as f64).min(allowed as f64 + MOST_LATE) - self.wait) * say;
-        self.allowed += (allowed as f64 - self.allowed) * say;
-        let pass = self.passes.get(self.passes.partition_point(|(upto, _)| *upto < sent));
-        let in_ledger = pass.map_or(0, |(_, at)| now - at);
-        self.earn(weight, (further as f64 - in_ledger as f64).max(-MOST_LATE));
+    /// Notes that the group is holding back so much `weight`.
+    pub fn narrow(&mut self, now: Micros, weight: u64) {
+        // Answers come in clumps, and just after one little is under way.
+        let used = self.under_way.max(self.carried) as f64;
+        self.earned = (self.width(now).min(used) - weight as f64 * CUT).max(NARROWEST);
+        self.narrowed_at = Some(now);
     }
 }

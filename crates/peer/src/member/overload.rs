@@ -1,45 +1,81 @@
-//! Who gives way when a member has more input than it can order. Honest brokers keep to their windows,
-//! so this is for a peer that does not.
+//! Who gives way when a member's queue stands though it has asked for less. That takes a peer that does not
+//! listen, or so many brokers that their narrowest windows are too much.
 
 use crate::admission::quota::{Usage, is_protective, weight};
 use crate::outbox::Asker;
+use harbourline_replica::Kind;
 use harbourline_types::{Account, Input, Micros, Millis};
 
 /// The least pressure, in percent, at which anything is turned away.
 const FIRST_TO_GIVE_WAY: u64 = 25;
-/// Windows aim at one `overload_after_ms`, so a wait of this many is a pressure of 100%.
-const FULL_AT: u64 = 2;
-/// A queue stands once the pressure has not been under [`CALM`] for this many, which outlasts a failover.
+/// A wait of this many times `overload_after_ms` is a pressure of 100%.
+const FULL_AT: u64 = 4;
+/// A queue stands once inputs have had to wait for this many, which outlasts a failover.
 const STANDS_AFTER: u64 = 8;
-const CALM: u64 = 20;
+/// A member goes on asking for less for this long. If it stopped with each block, the same brokers would be
+/// spared each time, and their windows would crowd out the others.
+const ASKS_FOR: Micros = 150_000;
+
+/// The most that waiting orders add to the pressure on a cancel, which turns away only a flood of those.
+const ORDERS_COUNT_UP_TO: u64 = 250;
+
+/// The kind by whose wait `input` is judged. A stop keeps its place among orders, but is refused as late as a cancel.
+pub fn kind_of(input: &Input) -> Kind {
+    match input {
+        _ if is_protective(input) => Kind::Cancel,
+        Input::Sealed { .. } => Kind::Sealed,
+        _ => Kind::Plain,
+    }
+}
 
 /// A member's admission control.
 #[derive(Default)]
 pub struct Overload {
     usage: Usage<Asker>,
-    /// When inputs last waited for next to nothing.
-    calm_at: Micros,
     /// Since when each input has found a queue.
     queued_since: Option<Micros>,
+    /// By kind, until when senders are asked for less.
+    asks_until: [Micros; Kind::ALL.len()],
 }
 
 impl Overload {
-    /// The `wait` for a block, as a percentage of the most that it should be. What a burst or a
-    /// failover leaves drains by itself, so only a queue that stands can reach 100.
-    pub fn pressure(&mut self, now: Micros, wait: Micros, limit_ms: Millis) -> u64 {
-        let percent = wait / 10 / FULL_AT / limit_ms.max(1);
-        if percent < CALM {
-            self.calm_at = now;
-        }
-        let stands = (now - self.calm_at) / 1000 / STANDS_AFTER >= limit_ms;
-        if stands { percent } else { percent.min(99) }
-    }
-
-    /// Whether inputs have long had to `wait`. Windows keep that short, so this is all that shows of
-    /// the load that brokers shed.
+    /// Notes the `wait` of the oldest input, and says whether the queue stands. The valve keeps it short, so
+    /// this is all that shows of the load that brokers shed.
     pub fn is_saturated(&mut self, now: Micros, wait: Micros, limit_ms: Millis) -> bool {
         self.queued_since = (wait / 250 > limit_ms).then(|| self.queued_since.unwrap_or(now));
+        self.stands(now, limit_ms)
+    }
+
+    /// Notes whether inputs of this `kind` wait too long, and says whether to ask for fewer.
+    pub fn asks_for_fewer(&mut self, now: Micros, kind: Kind, is_late: bool) -> bool {
+        let until = &mut self.asks_until[kind as usize];
+        if is_late {
+            *until = now + ASKS_FOR + 1;
+        }
+        now < *until
+    }
+
+    fn stands(&self, now: Micros, limit_ms: Millis) -> bool {
         self.queued_since.is_some_and(|since| (now - since) / 1000 / STANDS_AFTER >= limit_ms)
+    }
+
+    /// The wait of `input` for a block, as a percentage of the most that it should be, given the `waits` of
+    /// each [`Kind`]. What a burst or a failover leaves drains by itself, so only a queue that stands can reach 100.
+    pub fn pressure(
+        &self,
+        now: Micros,
+        input: &Input,
+        waits: [Micros; 3],
+        limit_ms: Millis,
+    ) -> u64 {
+        let [cancels, sealed, plain] = waits.map(|wait| wait / 10 / FULL_AT / limit_ms.max(1));
+        let percent = match kind_of(input) {
+            // The orders' wait counts too, or a flood of cancels would shut them out.
+            Kind::Cancel => cancels.max(sealed.max(plain).min(ORDERS_COUNT_UP_TO)),
+            Kind::Sealed => sealed,
+            Kind::Plain => plain,
+        };
+        if self.stands(now, limit_ms) { percent } else { percent.min(99) }
     }
 
     /// Whether to order `input` when inputs wait for `percent` of the time that they should at
@@ -89,9 +125,14 @@ mod tests {
     #[test]
     fn a_failovers_queue_refuses_no_order_and_leaves_no_limit_behind() {
         let mut overload = Overload::default();
-        let waits = [(10, 0), (11, 900), (12, 1_800), (13, 900), (14, 60), (15, 900)];
-        let pressures = waits.map(|(at, wait)| overload.pressure(at * 1_000_000, wait * 1000, 300));
-        assert_eq!(pressures, [0, 99, 99, 150, 10, 99]);
+        let waits =
+            [(10, 0), (11, 1_800), (12, 3_600), (13, 1_800), (14, 1_800), (15, 60), (16, 1_800)];
+        let order = request(Action::Transfer { to: fixture::trader_key(1).public(), amount: 1 });
+        let pressures = waits.map(|(at, wait)| {
+            overload.is_saturated(at * 1_000_000, wait * 1000, 300);
+            overload.pressure(at * 1_000_000, &order, [0, 0, wait * 1000], 300)
+        });
+        assert_eq!(pressures, [0, 99, 99, 99, 150, 5, 99]);
     }
 
     #[test]

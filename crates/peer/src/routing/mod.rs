@@ -115,14 +115,6 @@ impl Routing {
         self.nearest.seat(now, health.server(group, self.beside), works)
     }
 
-    /// The round trip to `group` without its queueing, which is 0 until the pings that this asks for are back.
-    pub fn distance_to(&mut self, now: Micros, group: GroupId) -> Micros {
-        if group != self.me.group() {
-            self.seat_for_words(now, group);
-        }
-        self.nearest.distance(group).unwrap_or(0)
-    }
-
     /// The groups whose members' health has changed since this was last asked.
     pub fn take_changes(&mut self) -> Vec<GroupId> {
         std::mem::take(&mut self.changed)

@@ -61,11 +61,6 @@ impl Nearest {
         known.nearest(own, self.near / 2, usable)
     }
 
-    /// The round trip to the nearest member of `group` that has answered a ping.
-    pub fn distance(&self, group: GroupId) -> Option<Micros> {
-        self.groups.get(&group)?.round_trips.into_iter().flatten().min()
-    }
-
     pub fn send_pings(&mut self, cx: &mut Context) {
         for peer in self.to_ping.drain(..) {
             cx.send(peer, Priority::Now, &PeerMessage::Ping(self.groups[&peer.group()].pinged));

@@ -6,7 +6,6 @@ use harbourline_types::{Committee, Handover, Input, Micros, Millis, Seat, Unseal
 
 use super::dag::{Dag, decide_round};
 use super::lookahead::may_end_epoch;
-use super::share::Fared;
 use super::{BlockRef, EpochState, Order, Position, Round, Sealed, Seats, Source};
 use crate::Event;
 use crate::block::{Block, EpochRound};
@@ -104,8 +103,7 @@ impl Order {
                 self.clock.saw_group_time(self.position.time.now(), now);
                 if self.epoch.own_unordered.contains(&id) {
                     cx.stages.commit.record(block.seen_at, now);
-                    let fared = Fared { made: block.seen_at, now, is_ordered: true, distance };
-                    self.queue.judge(fared, &cx.settings);
+                    self.queue.judge((block.seen_at, now), true, distance);
                 }
             }
             cx.counters.inputs_ordered += block.inputs.len() as u64;

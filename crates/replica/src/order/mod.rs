@@ -20,13 +20,13 @@ mod propose;
 mod queue;
 mod roles;
 mod round_trips;
-mod share;
 mod signing;
 mod slowness;
 mod spare;
 mod standby;
 mod supply;
 mod timing;
+mod valve;
 mod waiting;
 mod wall_clock;
 mod words;
@@ -58,8 +58,9 @@ pub use lookahead::Sealed;
 pub use pacing::{Demand, Pacing};
 pub use position::Position;
 pub use propose::Draft;
-pub use queue::Batch;
+pub use queue::{Batch, may_overtake};
 pub use signing::Disk;
+pub use valve::Kind;
 
 /// A member is lagging when two others are more than this many rounds ahead of its DAG.
 const LAG_ROUNDS: Round = 4;
@@ -225,6 +226,10 @@ impl Order {
         if self.queue.overflows() {
             self.timing.loaded(cx.now.monotonic);
         }
+    }
+
+    pub fn wait_of(&self, cx: &Context, kind: Kind) -> Micros {
+        self.queue.wait_of(cx.now.monotonic, kind)
     }
 
     pub fn backlog(&self, cx: &Context) -> Backlog {

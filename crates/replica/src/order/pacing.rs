@@ -38,6 +38,9 @@ pub struct Pacing {
     pub max_round_trip: u64,
     /// How often seat 3 fetches the news while it rests. With 0, all four members always work.
     pub rest_flush: u64,
+    /// About how late commits may be before new work is held back. A peer takes it from its own limits.
+    #[serde(skip)]
+    pub patience: u64,
 }
 
 impl Default for Pacing {
@@ -49,6 +52,7 @@ impl Default for Pacing {
             lazy_wait: 20_000,
             slot_wait: 25_000,
             rest_flush: 150_000,
+            patience: 300_000,
             tolerated_lateness: 4_000,
             tolerated_slowness: 30_000,
             max_round_trip: 300_000,

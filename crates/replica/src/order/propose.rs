@@ -4,7 +4,6 @@ use harbourline_types::io::DiskOp;
 use harbourline_types::{Digest, Micros, QUORUM, SEATS};
 
 use super::dag::{is_first, unresolved_conflict};
-use super::share::Fared;
 use super::timing::PIPELINE_ROUNDS;
 use super::{Batch, BlockRef, Demand, Downstream, Order, Role, Round, Seats, Vertex};
 use crate::block::{Block, Entry, Halves, Head, Work};
@@ -153,7 +152,11 @@ impl Order {
         let may_carry = role.stands() || (role == Role::Vote && !is_in_step);
         let carries = self.pacer.make_block(may_carry.then_some(demand), now)
             || (overflows && role != Role::Pass);
-        let batch = if carries { self.queue.pop() } else { None };
+        if carries {
+            let queueing = self.queueing_delay(cx);
+            self.queue.valve.adjust(now, self.pacer.policy.patience, queueing);
+        }
+        let batch = if carries { self.queue.pop(now) } else { None };
         if let Some(batch) = &batch {
             cx.stages.queue.record(batch.since, now);
         }
@@ -166,7 +169,7 @@ impl Order {
         let mut own = self.epoch.own_unordered.iter().filter_map(|id| self.epoch.dag.get(id));
         if let Some(block) = own.find(|block| block.head().has_work()) {
             let (made, now, distance) = (block.seen_at, cx.now.monotonic, self.distance(cx));
-            self.queue.judge(Fared { made, now, is_ordered: false, distance }, &cx.settings);
+            self.queue.judge((made, now), false, distance);
         }
     }
 

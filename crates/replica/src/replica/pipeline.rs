@@ -12,7 +12,7 @@ use crate::{Certified, Disagreement, Event};
 
 /// A resting spare that gets large answers ends its turn once it has reported commits of this size. Nobody
 /// waits for those, but its own clients wait for each of its turns (journal 1294).
-const RESTING_TURN_BYTES: usize = 16 << 10;
+const RESTING_TURN_BYTES: usize = 2 << 10;
 
 impl<M: Machine> Replica<M> {
     /// Moves waiting blocks into the DAG, and executes the rounds that they decide.

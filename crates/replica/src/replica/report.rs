@@ -7,7 +7,7 @@ use harbourline_types::{Committee, Digest, GroupId, Height, Machine, Micros, Mil
 
 use super::Replica;
 use crate::context::Unchecked;
-use crate::{Backlog, Disagreement, Phase, Stages, Status};
+use crate::{Backlog, Disagreement, Kind, Phase, Stages, Status};
 
 impl<M: Machine> Replica<M> {
     /// The state after the last executed commit, which may not be certified yet. While
@@ -81,6 +81,11 @@ impl<M: Machine> Replica<M> {
 
     pub fn is_time_held_back(&self) -> bool {
         self.order.is_time_held_back()
+    }
+
+    /// How long one more input of this `kind` would wait for a block.
+    pub fn wait_of(&self, kind: Kind) -> Micros {
+        self.order.wait_of(&self.cx, kind)
     }
 
     pub fn backlog(&self) -> Backlog {

@@ -45,6 +45,8 @@ pub struct Act {
     pub held_for: Micros,
     /// Whether the client picks the admit-by time, and so the id, by its own idea of the time.
     pub own_clock: bool,
+    /// Whether it is a maker's: an order is marked as a quote, and one that was never sent is not cancelled.
+    pub is_makers: bool,
     pub action: Action,
 }
 
@@ -450,6 +452,7 @@ impl Act {
             client_id: None,
             held_for: 0,
             own_clock: false,
+            is_makers: false,
             action,
         }
         .identified(plan)
@@ -468,6 +471,7 @@ impl Act {
             number: Some(self.number),
             client_id: self.client_id,
             seal: plan.options.seals(self.number),
+            quote: self.is_makers && self.action.is_order(),
             always_order: plan.options.always_order,
             full_size: plan.options.full_size && replaces,
             admit_by: (!self.own_clock).then_some(self.id.admit_by),

@@ -154,6 +154,11 @@ impl World<'_> {
                 return Ok(());
             }
         };
+        if let (true, Action::Cancel { order }) = (act.is_makers, &act.action)
+            && self.take_back(act.client, *order)
+        {
+            return Ok(());
+        }
         let trader = match act.signer {
             Some(key) => Trader::delegated(trader_key(key), trader_key(act.owner).public()),
             None => Trader::new(trader_key(act.owner)),
@@ -177,6 +182,16 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Withdraws `order` if it waits for room, and says whether it has never been sent.
+    fn take_back(&mut self, client: usize, order: ActionId) -> bool {
+        if let Some(tag) = self.clients[client].core.withdraw(order) {
+            let outcome = Outcome::NotSent(Reason::CancelledFirst);
+            self.record(client, Event::Outcome { id: order, tag, outcome });
+        }
+        let sent = self.sent.iter().rfind(|sent| sent.id == order);
+        sent.is_some_and(|sent| matches!(sent.ended, Some((_, Outcome::NotSent(_)))))
     }
 
     /// Signs an action now, and sends it later.

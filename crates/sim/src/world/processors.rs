@@ -14,10 +14,10 @@ struct Processor {
     owed: usize,
     free_at: Micros,
     is_halved: bool,
+    bytes_a_second: u64,
 }
 
 pub struct Processors {
-    bytes_a_second: u64,
     each: Vec<Processor>,
 }
 
@@ -25,8 +25,17 @@ impl World<'_> {
     /// From now on each peer can receive this many bytes a second, if it does nothing else.
     #[cfg(test)]
     pub fn limit_processors(&mut self, bytes_a_second: u64) {
-        let each = vec![Processor::default(); self.processes.len()];
-        self.processors = Some(Processors { bytes_a_second, each });
+        let each = vec![Processor { bytes_a_second, ..Processor::default() }; self.processes.len()];
+        self.processors = Some(Processors { each });
+    }
+
+    /// Gives the processors of one group another limit.
+    #[cfg(test)]
+    pub fn limit_group(&mut self, group: harbourline_types::GroupId, bytes_a_second: u64) {
+        let all = self.processors.as_mut().expect("processors have limits");
+        for member in crate::plan::members(group) {
+            all.each[member.index()].bytes_a_second = bytes_a_second;
+        }
     }
 
     /// From now on `peer` has half of that speed, or all of it again.
@@ -38,7 +47,7 @@ impl World<'_> {
 
     /// Counts what `task` costs. False if it is a turn that must wait for the last one to end.
     pub(super) fn has_time_for(&mut self, task: &Task) -> bool {
-        let Some(Processors { bytes_a_second, each }) = &mut self.processors else { return true };
+        let Some(Processors { each }) = &mut self.processors else { return true };
         match *task {
             Task::Frame { to: Node::Process(to), ref frame, .. } => {
                 each[to].owed += FRAME_BYTES + frame.len();
@@ -47,7 +56,7 @@ impl World<'_> {
                 each[process].owed += EXECUTION_FACTOR * commit.len();
             }
             Task::Poll(node @ Node::Process(at)) if self.processes[at].poll_at == self.now => {
-                let Processor { owed, free_at, is_halved } = &mut each[at];
+                let Processor { owed, free_at, is_halved, bytes_a_second } = &mut each[at];
                 if self.now < *free_at {
                     let free_at = *free_at;
                     self.wake(node, free_at);

@@ -152,6 +152,7 @@ impl World<'_> {
                 client_id: None,
                 held_for: 0,
                 own_clock: true,
+                is_makers: false,
                 action,
             };
             self.call(Call::Act(act))?;

@@ -1,8 +1,9 @@
 use super::*;
+use crate::member::overload::Overload;
+use harbourline_replica::Kind;
 use std::collections::VecDeque;
 
 const MS: Micros = 1_000;
-const ALLOWED: Allowance = Allowance { slack: 300 * MS, distance: 0 };
 
 fn full() -> Way<Micros> {
     let mut way = Way::default();
@@ -15,10 +16,10 @@ fn a_later_answer_frees_the_room_of_junk_but_a_cancels_does_not() {
     let mut way = full();
     way.line(Lane::Orders).push(MS, 1, (1, true), 7);
     assert!(way.is_open(MS, Lane::Cancels) && way.is_open(MS, Lane::Questions));
-    way.answered((2 * MS, 20 * MS), (Lane::Cancels, 1, Answer::Receipt), ALLOWED);
+    way.answered((2 * MS, 20 * MS), Lane::Cancels);
     assert_eq!(way.admit_next(20 * MS), None);
     assert!(!way.takes_probe(269 * MS) && way.takes_probe(270 * MS));
-    way.answered((270 * MS, 290 * MS), (Lane::Questions, 4, Answer::Reading), ALLOWED);
+    way.answered((270 * MS, 290 * MS), Lane::Questions);
     assert_eq!(way.admit_next(290 * MS), Some((1, 7)));
 }
 
@@ -28,7 +29,7 @@ fn last_refusal(is_answering: bool) -> (Micros, Reason) {
     for now in (1..=600).map(|tick| tick * 10 * MS) {
         way.line(Lane::Orders).push(now, 1, (1, false), now);
         if is_answering {
-            way.answered((now - MS, now), (Lane::Cancels, 1, Answer::Receipt), ALLOWED);
+            way.answered((now - MS, now), Lane::Cancels);
         }
         let expired = way.expire(now);
         assert!(expired.is_empty() || now > LONGEST_WAIT);
@@ -47,7 +48,7 @@ fn only_an_overload_shortens_the_line_and_a_silent_group_is_not_called_overloade
 fn nor_is_one_that_has_only_just_fallen_silent() {
     let mut way = full();
     way.line(Lane::Orders).push(MS, 1, (1, true), 7);
-    way.answered((MS, 1_000 * MS), (Lane::Cancels, 1, Answer::Receipt), ALLOWED);
+    way.answered((MS, 1_000 * MS), Lane::Cancels);
     let mut ticks = (180..300).map(|tick| tick * 10 * MS);
     let refused_at = ticks.find(|now| !way.expire(*now).is_empty()).unwrap();
     assert_eq!(way.cause(refused_at), Reason::GroupUnreachable);
@@ -56,7 +57,8 @@ fn nor_is_one_that_has_only_just_fallen_silent() {
 /// An order past its broker: that broker, its session, and when it was sent.
 type Passing = (usize, SessionId, Micros);
 
-/// Brokers before a group that serves in order, and whose answers then take `trip`.
+/// Brokers before a group that serves in order, and whose answers then take `trip`. It asks for less
+/// while its queue would take 300 ms.
 #[derive(Default)]
 struct Model {
     now: Micros,
@@ -70,6 +72,7 @@ struct Model {
     is_junk: bool,
     served: [u64; 2],
     refused: usize,
+    member: Overload,
 }
 
 impl Model {
@@ -88,12 +91,12 @@ impl Model {
             self.now += MS;
             self.offer(0, offered);
             self.offer(1, self.heedless);
-            self.tend_brokers();
+            self.tend_brokers(capacity);
             let (now, served) = (self.now, self.queue.drain(..capacity.min(self.queue.len())));
             let served = served.filter(|(_, session, _)| *session == 0 || !self.is_junk);
             self.answers.extend(served.map(|order| (now + self.trip, order)));
             while let Some((_, (at, session, sent))) = self.answers.pop_front_if(|it| it.0 <= now) {
-                self.brokers[at].answered((sent, now), (Lane::Orders, 1, Answer::Receipt), ALLOWED);
+                self.brokers[at].answered((sent, now), Lane::Orders);
                 self.served[session as usize] += 1;
                 longest = longest.max(now - sent);
             }
@@ -109,11 +112,15 @@ impl Model {
         }
     }
 
-    fn tend_brokers(&mut self) {
+    fn tend_brokers(&mut self, capacity: usize) {
         let now = self.now;
         for (at, way) in self.brokers.iter_mut().enumerate() {
             while let Some((session, ())) = way.admit_next(now) {
                 self.queue.push_back((at, session, now));
+                let is_late = capacity > 0 && self.queue.len() > 300 * capacity;
+                if self.member.asks_for_fewer(now, Kind::Plain, is_late) {
+                    way.held(now, Seat(way.doubts(now, Seat(0)).into()), Lane::Orders, 1);
+                }
             }
             if now.is_multiple_of(20 * MS) {
                 self.refused += way.expire(now).len();
@@ -151,17 +158,23 @@ fn a_failover_near_capacity_refuses_nobody_and_is_made_up_for_nearly_as_fast_as_
 }
 
 #[test]
-fn a_hitch_or_a_slow_spell_makes_no_order_of_the_usual_load_wait_for_room() {
+fn after_a_hitch_orders_wait_for_room_only_behind_its_backlog_and_in_a_slow_spell_not_at_all() {
     for brokers in [12, 240] {
         let mut model = Model::calm(brokers, 50 * MS);
         model.run(7_000, 7, 10);
         for (tenths, trip, capacity) in [(8, 50, 0), (40, 50, 10), (80, 700, 10)] {
             model.trip = trip * MS;
-            for _ in 0..tenths {
+            for tenth in 1..=tenths {
                 model.run(100, 7, capacity);
-                assert!(model.brokers.iter().all(|it| it.waiting() == 0), "{brokers}, {trip} ms");
+                let waiting = model.brokers.iter().map(Way::waiting).sum::<u64>();
+                // The hitch leaves 5,600 orders, and with no windows at all 300 would go each tenth.
+                // They may lose the group a tenth of a second in all.
+                let most = if tenths == 40 { 6_600_u64.saturating_sub(300 * tenth) } else { 0 };
+                let left = waiting / 5 + if tenths == 8 { 0 } else { model.queue.len() as u64 };
+                assert!(left <= most, "{left} behind {brokers} at {trip} ms, tenth {tenth}");
             }
         }
+        assert_eq!(model.refused, 0);
     }
 }
 
@@ -170,7 +183,11 @@ fn a_session_that_signs_without_asking_gets_no_more_than_one_that_asks() {
     let mut model = Model { heedless: 40, ..Model::calm(12, 20 * MS) };
     model.run(5_000, 10, 10);
     let (answers, longest) = model.run(10_000, 10, 10);
-    assert!(answers > 99_000 && longest < 580 * MS && model.served[0] > 49_000);
+    assert!(
+        answers > 99_000 && longest < 580 * MS && model.served[0] > 49_000,
+        "{answers} within {longest}, {:?}",
+        model.served
+    );
     model.run(10_000, 4, 10);
     assert!(model.served[0] >= 39_900, "{:?}", model.served);
 }
@@ -195,11 +212,29 @@ fn an_idle_group_that_is_far_away_has_room_for_heavy_reads() {
                 under_way.push_back(now);
             }
             while let Some(sent) = under_way.pop_front_if(|sent| *sent + trip + 50 * MS <= now) {
-                way.set_distance(trip);
-                way.answered((sent, now), (Lane::Questions, 254, Answer::Reading), ALLOWED);
+                way.answered((sent, now), Lane::Questions);
             }
             let refused = way.expire(now).len();
             assert!(refused == 0 || now < 6 * trip, "a read is refused at {now}, {trip} away");
         }
     }
+}
+
+#[test]
+fn one_routes_word_sends_inputs_another_way_and_only_a_seconds_narrows_the_window() {
+    let mut way = Way::<()>::default();
+    way.occupy(0, Lane::Orders, 10);
+    (0..10).for_each(|_| way.held(MS, Seat(0), Lane::Orders, 1));
+    assert!(way.is_open(MS, Lane::Orders) && way.doubts(MS, Seat(0)) && !way.doubts(MS, Seat(1)));
+    assert!(!way.doubts(MS + DOUBT_LASTS, Seat(0)));
+    way.held(2 * MS, Seat(1), Lane::Orders, 1);
+    assert!(!way.is_open(2 * MS, Lane::Orders) && !way.doubts(2 * MS, Seat(0)));
+    assert!(way.is_open(2 * MS, Lane::Takers), "quotes give way by themselves");
+}
+
+#[test]
+fn a_takers_answer_frees_no_room_of_the_quotes_that_it_has_passed() {
+    let mut way = full();
+    way.answered((2 * MS, 20 * MS), Lane::Takers);
+    assert!(!way.is_open(20 * MS, Lane::Orders));
 }
