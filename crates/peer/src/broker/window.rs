@@ -36,6 +36,16 @@ struct Sent {
     among: u64,
 }
 
+/// A spell in which the group has asked for less.
+#[derive(Clone, Copy)]
+struct Narrowing {
+    /// When it first did so, and when last.
+    since: Micros,
+    last: Micros,
+    /// What had been earned before. That comes back unless orders are refused, since it was then only a hitch.
+    earned: f64,
+}
+
 #[derive(Default)]
 pub struct Window {
     /// Whether its line is refusing orders. A lull in an overload must not let bursts in.
@@ -46,8 +56,8 @@ pub struct Window {
     slack: Micros,
     earned: f64,
     earned_at: Micros,
-    /// When an input was last held back, while that counts. Only what has been earned may then be under way.
-    narrowed_at: Option<Micros>,
+    /// Meanwhile only what has been earned may be under way.
+    narrowing: Option<Narrowing>,
     /// All that was sent after the last input to be answered. What that one has passed takes no
     /// more room: it waits in the ledger, or was junk, which gets no answer.
     sent: VecDeque<Sent>,
@@ -65,7 +75,7 @@ impl Window {
     }
 
     fn width(&self, now: Micros) -> f64 {
-        if self.narrowed_at.is_some() {
+        if self.narrowing.is_some() {
             return self.earned;
         }
         let oldest = self.sent.front().map_or(0, |first| now - first.at);
@@ -85,14 +95,18 @@ impl Window {
 
     fn fade(&mut self, now: Micros, longest_gap: Micros) {
         let gap = (now - std::mem::replace(&mut self.earned_at, now)).min(longest_gap);
-        if self.narrowed_at.is_none() {
+        if self.narrowing.is_none() {
             self.earned *= MEMORY / (MEMORY + gap as f64);
         }
     }
 
     /// Notes that nothing was held back up to `time`.
     fn relent(&mut self, time: Micros) {
-        self.narrowed_at.take_if(|at| time > *at + NARROW_FOR && !self.is_refusing);
+        if self.is_refusing {
+            self.narrowing.iter_mut().for_each(|it| it.earned = 0.0);
+        } else if let Some(over) = self.narrowing.take_if(|it| time > it.last + NARROW_FOR) {
+            self.earned = self.earned.max(over.earned);
+        }
     }
 
     pub fn occupy(&mut self, now: Micros, weight: u64) {
@@ -119,7 +133,7 @@ impl Window {
         }
         self.fade(now, LONGEST_GAP);
         self.last_wait = now - sent;
-        let may_rise = self.narrowed_at.is_none() && !self.is_refusing;
+        let may_rise = self.narrowing.is_none() && !self.is_refusing;
         let quickest = match self.quickest.unwrap_or(self.last_wait) {
             // One quick answer proves little, since another broker may have asked for it earlier.
             quickest if self.last_wait < quickest => quickest - (quickest - self.last_wait) / 8,
@@ -127,14 +141,15 @@ impl Window {
             quickest => quickest,
         };
         self.quickest = Some(quickest);
-        let Some(narrowed_at) = self.narrowed_at else {
+        let Some(Narrowing { since, last, .. }) = self.narrowing else {
             self.earned += weight * EARNED_FOR / MEMORY;
             return;
         };
-        let aim = (2 * quickest + self.slack) as f64
-            + RELENTING * sent.saturating_sub(narrowed_at) as f64;
+        let aim = (2 * quickest + self.slack) as f64 + RELENTING * sent.saturating_sub(last) as f64;
         let (wait, width) = (self.last_wait as f64, self.width(now));
         let step = (STEP.0 * (aim - wait) / aim.max(wait)).min(STEP.1);
+        // What was sent before the narrowing says nothing of the room that there is now.
+        let step = if sent < since { 0.0 } else { step };
         let unused_from = 2 * self.carried + self.given;
         self.earned = (width + weight * step + EVENING * (weight / width).min(1.0))
             .clamp(NARROWEST, unused_from as f64);
@@ -143,9 +158,11 @@ impl Window {
 
     /// Notes that the group is holding back so much `weight`.
     pub fn narrow(&mut self, now: Micros, weight: u64) {
+        let spell =
+            self.narrowing.unwrap_or(Narrowing { since: now, last: now, earned: self.earned });
         // Answers come in clumps, and just after one little is under way.
         let used = self.under_way.max(self.carried) as f64;
         self.earned = (self.width(now).min(used) - weight as f64 * CUT).max(NARROWEST);
-        self.narrowed_at = Some(now);
+        self.narrowing = Some(Narrowing { last: now, ..spell });
     }
 }

@@ -15,6 +15,8 @@ const STANDS_AFTER: u64 = 8;
 /// A member goes on asking for less for this long. If it stopped with each block, the same brokers would be
 /// spared each time, and their windows would crowd out the others.
 const ASKS_FOR: Micros = 150_000;
+/// Brokers' windows open again within about this time, so a shorter lull does not end an overload.
+const LONGEST_LULL: Micros = 1_500_000;
 
 /// The most that waiting orders add to the pressure on a cancel, which turns away only a flood of those.
 const ORDERS_COUNT_UP_TO: u64 = 250;
@@ -36,14 +38,19 @@ pub struct Overload {
     queued_since: Option<Micros>,
     /// By kind, until when senders are asked for less.
     asks_until: [Micros; Kind::ALL.len()],
+    /// The first and the last time of a spell in which they were.
+    asking: Option<(Micros, Micros)>,
 }
 
 impl Overload {
-    /// Notes the `wait` of the oldest input, and says whether the queue stands. The valve keeps it short, so
-    /// this is all that shows of the load that brokers shed.
+    /// Notes the `wait` of the oldest input, and says whether the queue stands, or is only kept short by
+    /// asking for less. That is all that shows of the load that brokers shed.
     pub fn is_saturated(&mut self, now: Micros, wait: Micros, limit_ms: Millis) -> bool {
         self.queued_since = (wait / 250 > limit_ms).then(|| self.queued_since.unwrap_or(now));
-        self.stands(now, limit_ms)
+        let has_long_asked = self.asking.is_some_and(|(first, last)| {
+            now < last + ASKS_FOR && (last - first) / 1000 / STANDS_AFTER >= limit_ms
+        });
+        self.stands(now, limit_ms) || has_long_asked
     }
 
     /// Notes whether inputs of this `kind` wait too long, and says whether to ask for fewer.
@@ -51,6 +58,8 @@ impl Overload {
         let until = &mut self.asks_until[kind as usize];
         if is_late {
             *until = now + ASKS_FOR + 1;
+            let spell = self.asking.filter(|(_, last)| now < last + LONGEST_LULL);
+            self.asking = Some((spell.map_or(now, |(first, _)| first), now));
         }
         now < *until
     }

@@ -168,10 +168,9 @@ fn after_a_hitch_orders_wait_for_room_only_behind_its_backlog_and_in_a_slow_spel
                 model.run(100, 7, capacity);
                 let waiting = model.brokers.iter().map(Way::waiting).sum::<u64>();
                 // The hitch leaves 5,600 orders, and with no windows at all 300 would go each tenth.
-                // They may lose the group a tenth of a second in all.
-                let most = if tenths == 40 { 6_600_u64.saturating_sub(300 * tenth) } else { 0 };
+                let backlog = if tenths == 40 { 5_600_u64.saturating_sub(300 * tenth) } else { 0 };
                 let left = waiting / 5 + if tenths == 8 { 0 } else { model.queue.len() as u64 };
-                assert!(left <= most, "{left} behind {brokers} at {trip} ms, tenth {tenth}");
+                assert_eq!(left, backlog, "{brokers} at {trip} ms, tenth {tenth}");
             }
         }
         assert_eq!(model.refused, 0);
