@@ -46,6 +46,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1200 [One rule for crosses](1200-one-rule-for-crosses.md)
 - 1202 [A sale that runs ahead of saved bids](1202-a-sale-ahead-of-saved-bids.md)
 - 1220 [The one book's gate, its upgrade, and the old bugs of priority](1220-the-one-books-gate.md)
+- 1400 [Waiting for a holder](1400-waiting-for-a-holder.md)
 - 730 [Who may end an own offer](730-who-may-end-an-own-offer.md)
 
 ## Orders, edits, cancels and switches

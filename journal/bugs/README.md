@@ -16,7 +16,6 @@ Nothing that matters has been fixed.
 - [Close to capacity, a small fault has orders refused for as long as the load lasts](fault-near-capacity-has-orders-refused.md)
 - [Between sites a fill takes ten hops, where format 5 took eight](fill-takes-ten-hops.md)
 - [Four failures on a busy machine](four-sightings-on-a-busy-machine.md)
-- [An order passes a held offer, and the holder takes nothing](held-offer-is-passed-for-nothing.md)
 - [A member that begins to hide its blocks stalls a spread group once](hidden-blocks-stall-a-spread-group.md)
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
@@ -62,6 +61,7 @@ The file says which case is left.
 - [A group that starts cut off after ten minutes takes no cancels](cut-off-restart-takes-no-cancels.md)
 - [A debtor was refused an offer that sweeps fought over long ago](debtor-is-refused-an-old-contest.md)
 - [A sweep that failed made others' orders pay more](failing-sweep-costs-others-their-price.md)
+- [An order passes a held offer, and the holder takes nothing](held-offer-is-passed-for-nothing.md)
 - [An overload held locks past 10 s, and outlasted its cause](kb13-overload.md)
 - [A group that was cut off could not replace even a known liar (KB26)](kb26-cut-off-group-cannot-replace.md)
 - [Fees added accounts with no bond](kb28-accounts-made-by-fees.md)
@@ -101,6 +101,11 @@ It was reported, and breaks no promise.
 - [A sale that finds some lots may pass a saved bid](sale-may-pass-a-saved-bid.md)
 - [Settlement asserts on terms from another group: no input found](settlement-of-hostile-terms.md)
 - [A slow denial, and fees for a closed reserve](two-leads-that-are-no-bugs.md)
+
+## In a trial
+
+Only a patch in journal/trials has it, and the program does not.
+
 
 ## Obsolete
 
