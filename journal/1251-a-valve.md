@@ -1,6 +1,6 @@
 # A valve
 
-**Built, and not in the program.** It ended the collapse on 40 machines, but its first form refused orders at a peak that the program carries, and its last form has not run there. `trials/valve.patch` applies to `674f6716`, and has the code and its tests, but no docs.
+**A later form is now in the program,** and its patch is gone. This entry is of the first forms. The valve ended the collapse on 40 machines, but its first form refused orders at a peak that the program carries, and its last form has not run there.
 
 ## The problem
 

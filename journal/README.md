@@ -302,14 +302,14 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 147 [Overload: a limit on the wait is not enough](147-overload.md) *(superseded by [372](372-a-window-that-answers-earn.md))*
 - 215 [Overload: limiting the work under way, and why it was taken out](215-one-overload-rule.md) *(superseded by [372](372-a-window-that-answers-earn.md))*
 - 310 [A window before signing](310-a-window-before-signing.md) *(partly superseded by [372](372-a-window-that-answers-earn.md))*
-- 372 [A window that answers earn](372-a-window-that-answers-earn.md)
+- 372 [A window that answers earn](372-a-window-that-answers-earn.md) *(partly superseded by [1251](1251-a-valve.md))*
 - 373 [Who sends again, and a refusal that is certain](373-who-sends-again.md)
 - 410 [Barring every order that is turned away](410-barring-every-order.md)
 - 1420 [A bar that asks about its client id](1420-a-bar-that-asks.md)
 - 680 [What is left of an overload](680-what-is-left-of-an-overload.md)
 - 860 [Fewer repeats on starved hosts](860-fewer-repeats-on-starved-hosts.md)
 - 1250 [Streams waited behind new orders](1250-room-for-streams.md)
-- 1251 [A valve](1251-a-valve.md) *(not kept)*
+- 1251 [A valve](1251-a-valve.md)
 
 ## Processor time and memory
 

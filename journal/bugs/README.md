@@ -20,12 +20,14 @@ Nothing that matters has been fixed.
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
+- [A look-up by client id waits for a try that its own cancel has barred](lookup-waits-for-a-try-that-is-barred.md)
 - [A member that staged another time stays behind](member-with-another-time-stays-behind.md)
 - [A new client waits for groups that its action does not need](new-client-waits-for-half-of-the-groups.md)
 - [A group can change its members only 256 times](no-handover-after-the-256th.md)
 - [An offer trades for a while after its switch was due](offer-trades-after-its-switch.md)
 - [History from before format 5 keeps its faults](old-history-keeps-its-faults.md)
 - [The one book writes more, and so carries less where bytes are the limit](one-book-writes-more.md)
+- [One busy answer from a client's only broker ends a fetch of history](one-busy-answer-ends-a-fetch.md)
 - [One handover stops a stranger's offline check](one-handover-stops-an-offline-check.md)
 - [ops-upgraded-audit-refuses-named-auditor: an older network's opening balances come only whole (no fix)](ops-upgraded-audit-refuses-named-auditor.md)
 - [An order passes size whose fill then aborts](order-passes-size-that-comes-back.md)
@@ -43,6 +45,7 @@ Nothing that matters has been fixed.
 - [An order that is cancelled while it waits for room is reported as overload](sim-cancelled-order-counts-as-overload.md)
 - [Three simulator seeds break a limit of time](sim-seeds-that-wait-too-long.md)
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
+- [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [An order that waits with no place can be passed](waiting-order-has-no-place.md)
 
@@ -101,11 +104,6 @@ It was reported, and breaks no promise.
 - [A sale that finds some lots may pass a saved bid](sale-may-pass-a-saved-bid.md)
 - [Settlement asserts on terms from another group: no input found](settlement-of-hostile-terms.md)
 - [A slow denial, and fees for a closed reserve](two-leads-that-are-no-bugs.md)
-
-## In a trial
-
-Only a patch in journal/trials has it, and the program does not.
-
 
 ## Obsolete
 

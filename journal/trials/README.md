@@ -205,7 +205,7 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 
 `veils/` has two patches that apply in turn to `c2c0500c`. Between sites, members then sign with their votes ([1311](../1311-guesses-on-a-copy.md)). They compile there, and were tested on earlier commits. One test fails with the second.
 
-`valve.patch` applies to `674f6716`. It sheds an overload by a valve at each member ([1251](../1251-a-valve.md)). `valve-that-hands-back.patch` has the brokers' half of a design that lost to it, to read only.
+The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` is gone. `valve-that-hands-back.patch` has the brokers' half of a design that lost to it, to read only.
 
 `hub-in-the-simulator.patch` applies to `674f6716`. Its ignored test `lab_hub` prints what becomes of a hub's orders in a surge (`SCENE=1`), a cut (`3`) or at half its speed (`5`). `V=1` shows each second ([1250](../1250-room-for-streams.md)).
 
