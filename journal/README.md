@@ -479,6 +479,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 440 [A short reference](440-a-short-reference.md)
 - 443 [A manual for newcomers](443-a-manual-for-newcomers.md)
 - 720 [Where the manual contradicted itself](720-where-the-manual-contradicted-itself.md)
+- 1440 [The traders' and programmers' pages, in plain words](1440-the-traders-manual-in-plain-words.md)
 - 1445 [The operators' and implementers' pages, in plain words](1445-a-manual-in-plain-words.md)
 - 1446 [What formats 1 to 6 fixed](1446-what-formats-1-to-6-fixed.md)
 
