@@ -43,6 +43,7 @@ pub(super) struct Edit {
     pub entry: u64,
     /// Whether its key could sign it when it was admitted.
     had_rights: bool,
+    old: Option<ActionId>,
 }
 
 impl Signing {
@@ -84,7 +85,8 @@ impl Replay {
             *forget_at = 2 * (edits.len() + numbers.len()).max(1 << 12);
         }
         self.orders.arrivals += 1;
-        numbers.insert(id, Edit { number: self.orders.arrivals, entry: 0, had_rights });
+        let old = signing.replaces.map(|(old, _)| old);
+        numbers.insert(id, Edit { number: self.orders.arrivals, entry: 0, had_rights, old });
         edits.insert(id, signing);
     }
 
@@ -142,6 +144,7 @@ impl Replay {
                     || self.note_if_passed_before(*id);
                 require!(may_end, StaysFillable, "{id} is taken from its book without cause");
                 self.orders.note(id, |order| order.is_ending = true);
+                self.note_if_given_up(id);
                 Ok(())
             }
             Entry::Reduce { order: id, lots, .. } => {
@@ -274,6 +277,19 @@ impl Replay {
         let market = self.actions.market_of(&id);
         if let Some((edit, market)) = self.unentered.numbers.remove(&id).zip(market) {
             let withdrawn = (edit.entry, self.time, None);
+            self.sent_to(self.genesis.pair(market).base).withdrawn.push(withdrawn);
+        }
+    }
+
+    /// A sender that has closed a bid for a replacement, and ends that unplaced, has given it up (D18). Its answer
+    /// may still wait for the old bid's fills.
+    fn note_if_given_up(&mut self, id: &ActionId) {
+        let has_vacated =
+            |edit: &&Edit| edit.old.is_some_and(|old| self.vacated.contains_key(&old));
+        let edit = self.unentered.numbers.get(id).filter(|edit| edit.entry > 0).filter(has_vacated);
+        if let Some((number, market)) = edit.map(|edit| edit.entry).zip(self.actions.market_of(id))
+        {
+            let withdrawn = (number, self.time, None);
             self.sent_to(self.genesis.pair(market).base).withdrawn.push(withdrawn);
         }
     }

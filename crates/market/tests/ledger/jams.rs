@@ -4,6 +4,7 @@ use crate::harness::{Conditions, Player};
 use crate::script::*;
 use harbourline_trace::generate::Generator;
 use harbourline_types::*;
+use rand::{Rng, SeedableRng};
 use std::ops::Range;
 
 /// Plays a load in a fenced market, whose links take 900 ms in the `slow` seconds, and one of whose groups
@@ -184,4 +185,40 @@ fn a_cut_of_a_second_has_no_taker_refused() {
 #[should_panic(expected = "takers failed")]
 fn known_issue_a_cut_of_a_second_and_a_half_has_takers_refused() {
     assert_outlasts_a_cut(2_000, 1_500);
+}
+
+/// Makers edit their quotes in thin books, while links and groups are slow by turns, as on starved machines.
+fn audit_an_overload(seed: u64) {
+    let mut random = rand::rngs::SmallRng::seed_from_u64(seed);
+    let assets = random.random_range(2..6);
+    let load = format!(
+        "seed={seed},assets={assets},traders=200,rate=200,seconds=15,resting=60,edits=0.9,crossing-edits=0.3"
+    );
+    let mut generator = Generator::new(&load.parse().unwrap()).unwrap();
+    let conditions = Conditions { commit_ms: 100, seats: 4, ..Conditions::CALM };
+    let (mut player, mut next_us) = (Player::new(generator.setup(), conditions, seed), 0);
+    for line in &mut generator {
+        if line.at_us >= next_us {
+            next_us = line.at_us + random.random_range(500_000..4_000_000);
+            let most = [100, 400, 900, 1_500, 3_000][random.random_range(0..5)];
+            player.net.conditions.delay_ms = (most / random.random_range(1..5), most);
+            let deaf = GroupId(random.random_range(0..3 * assets));
+            player.net.deaf = (deaf.0 < assets).then_some(deaf).into_iter().collect();
+        }
+        player.play(&line);
+    }
+    (player.net.conditions.delay_ms, player.net.deaf) = ((50, 50), [].into());
+    player.net.run_for(10_000);
+    player.net.finish();
+}
+
+/// `SEEDS=A..B` runs other loads.
+#[test]
+fn edits_are_answered_truly_in_an_overload() {
+    for_each_seed("0..8", audit_an_overload);
+}
+
+#[test]
+fn the_audit_lets_a_sender_refuse_the_picks_of_an_edit_that_it_has_given_up() {
+    [38, 85].into_iter().for_each(audit_an_overload);
 }
