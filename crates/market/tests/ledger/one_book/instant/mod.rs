@@ -122,3 +122,11 @@ fn an_order_that_waits_for_a_holder_still_runs_at_one_moment() {
         needs_exception(seed);
     }
 }
+
+#[test]
+#[should_panic(expected = "3 races have no explanation")]
+fn known_issue_an_edit_holds_behind_an_order_that_waits_for_a_holder() {
+    let fails = |seed: &u64| std::panic::catch_unwind(|| needs_exception(*seed)).is_err();
+    let failed = [10_044_570, 10_058_247, 10_060_967].into_iter().filter(fails).count();
+    assert!(failed == 0, "{failed} races have no explanation");
+}
