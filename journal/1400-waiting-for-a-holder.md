@@ -26,7 +26,7 @@ The instant judge was not changed. Races are fresh, from seed 9,000,000.
 | And nobody passes a plain order's holds | 2 of about 11,500 | 9009800: new bids came, a later order held them, and an earlier one passed those. |
 | **And those give way to earlier orders** | None of 24,000 | |
 
-The races that need the exception for an edit fell from 1.1% to about 0.8%.
+In 100,000 more, from seed 10,000,000, [three have no explanation](bugs/edit-holds-behind-a-waiting-order.md). The races that need the exception for an edit fell from 1.1% to 0.6%.
 
 - **A gtc with under 4.5 s to live waited, and held nothing,** since an older rule lets no such order hold. A tester on real peers had a later order take its offer. Such an order now does not wait.
 - **The mark that an end waits for an order** was also set by a plain order's wait for a later holder, which needs none. The naive book found that in seed 647.

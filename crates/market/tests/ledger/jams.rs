@@ -215,7 +215,7 @@ fn audit_an_overload(seed: u64) {
 /// `SEEDS=A..B` runs other loads.
 #[test]
 fn edits_are_answered_truly_in_an_overload() {
-    for_each_seed("0..8", audit_an_overload);
+    for_each_seed("40..48", audit_an_overload);
 }
 
 #[test]
