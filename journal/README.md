@@ -47,6 +47,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1202 [A sale that runs ahead of saved bids](1202-a-sale-ahead-of-saved-bids.md)
 - 1220 [The one book's gate, its upgrade, and the old bugs of priority](1220-the-one-books-gate.md)
 - 1400 [Waiting for a holder](1400-waiting-for-a-holder.md)
+- 1401 [An overload in the ledger's own rig](1401-an-overload-in-the-ledger.md)
 - 730 [Who may end an own offer](730-who-may-end-an-own-offer.md)
 
 ## Orders, edits, cancels and switches

@@ -11,6 +11,7 @@ Nothing that matters has been fixed.
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
+- [An edit holds behind an order that waits, and no instant exchange explains the race](edit-holds-behind-a-waiting-order.md)
 - [A failing sweep of a third home costs a seller its trade](failing-sweep-costs-a-seller-its-trade.md)
 - [An over-faulted sender can end any ask](false-sender-ends-an-ask.md)
 - [Close to capacity, a small fault has orders refused for as long as the load lasts](fault-near-capacity-has-orders-refused.md)
@@ -33,7 +34,6 @@ Nothing that matters has been fixed.
 - [An order passes size whose fill then aborts](order-passes-size-that-comes-back.md)
 - [An over-faulted group can make a sweep's sound legs end differently](over-faulted-group-splits-a-sweep.md)
 - [In an overload most orders are refused as `group_unreachable`](overload-is-called-unreachable.md)
-- [An overloaded run on forty machines failed its audit](overloaded-run-failed-its-audit.md)
 - [An order that trades in a cut leaves the own offer that it passed](own-offer-stays-in-a-cut.md)
 - [An ask that its owner's take has passed comes back in a cut](passed-ask-comes-back-in-a-cut.md)
 - [Piles of sweeps make too large a checkpoint](piles-of-sweeps-make-a-large-checkpoint.md)
@@ -144,6 +144,7 @@ A file may still note a small limit of its fix.
 - [The audit let any long commit pass over some offers](audit-excuses-offers-in-long-commits.md)
 - [The audit failed a sound keeper whose grant did not fit the claim](audit-fails-a-claim-that-takes-no-grant.md)
 - [The audit accused an honest network that had been killed](audit-fails-a-killed-network.md)
+- [The audit failed a sender that had given up an edit](audit-fails-an-edit-that-was-given-up.md)
 - [The audit fails a few honest runs of the one book](audit-fails-honest-books.md)
 - [A key's cancel just before its grant failed the audit for good](audit-fails-on-early-cancel.md)
 - [The audit called an honest broker a forger when an asset joined](audit-fails-while-an-asset-joins.md)
@@ -585,6 +586,7 @@ A file may still note a small limit of its fix.
 - [Every local user could read the opening balances](outside-opening-balances-readable-by-all.md)
 - [Python's pass opened the whole account to its broker](outside-python-pass-opens-whole-account.md)
 - [A client cancelled an order that had come to rest in an overload](overload-cancels-an-order-that-rests.md)
+- [An overloaded run on forty machines failed its audit](overloaded-run-failed-its-audit.md)
 - [A grant that was held up gave rights to a viewing key](overtaken-grant-promotes-viewing-key.md)
 - [Cancel-alls that spare every offer kept everyone from the book](overtaken-stops-hide-the-book.md)
 - [An offer that an answer listed as cancelled could still trade](own-offer-listed-as-cancelled-still-trades.md)
