@@ -28,4 +28,45 @@ Most of the shell and Python examples were run on a fresh `harbourline dev`, and
 
 ## The fresh reader
 
-Nobody new to the project had tried these pages when this entry was written. So it is shown that the guides' commands run, but not that a newcomer can follow them, or can explain an order's life from the concepts.
+A model that had seen nothing of the project read only the README and the concepts, wrote down an order's life, and compared that with the design and the pages on fills and the book. It then followed the guides with the programs of 61c892ed.
+
+### What the concepts had not taught
+
+The path from Bob's signature to his certificate came out right. These did not:
+
+| What the reader thought | What is so | Why |
+|---|---|---|
+| The panel votes on whether both groups signed. So how can it decide while one is cut off? | It judges nothing. It only makes the outcome that a participant asks for the only one. | The page said "decide", and gave no example. |
+| A fill ends within 10 s, except in the group that is cut off. | That takes over half of the founding groups, and two groups have nobody to ask. | The quorum was left out. |
+| It could only guess where a bid rests, and how a maker hears of a trade. | In the base group's book, with its money in the other group. She reads or follows her trades. | The story began after Alice's order, and never went back to her. |
+| A member that lies is outvoted, and that is all. | The others keep evidence, and can replace it. | The table of failures had no lie in it. |
+| The README's 13 minutes seemed arbitrary. | Replaced keys can still sign. | Neither page said so. |
+
+The concepts now say all five. No second newcomer has read them since.
+
+### The guides
+
+These ran: trading, keys, retries, both guides, HTTP with a stream, Python, CCXT, FIX, proofs and privacy. So did founding, a move, a new member, two members rebuilt at new addresses, a restored and an empty disk, a new asset and market, a broker with no seat, both kinds of audit, and a staged upgrade from 0.6.0. These places needed more than the page gave, and are mended:
+
+| Page | What happened |
+|---|---|
+| Privacy | The pass for `BTC/0` got `bad_pass`. The first firm had become `BTC/3`, and nothing said how a caller learns a broker's seat. The grant of a viewing key failed for want of `--key`. |
+| Trading | It never named the default key and genesis files, and used `--tif ioc` before explaining it. |
+| Proofs | The example had no key, so with private accounts it gave the public proof, and not the one described. |
+| FIX | The config had `OWNER` and two key files, with no word on where those come from. |
+| Founding, and a new asset | The steps name no auditor. `member config` then refused to add one, and the live audit failed for the new asset, without naming it. |
+| Rebuilding a site | After step 4, [`status` says that the group is still stopped](bugs/status-calls-a-rebuilt-group-stopped.md). One of that step's two approvals was enough. |
+| Audit | An added asset's peers had no stated numbers, and without them [the audit says that history is lost](bugs/audit-calls-an-absent-folder-lost.md). |
+
+**The checker's example failed in both of two runs,** with seed 1, on two cores of a machine whose load average was about 260. The first run shared those cores with 12 more peers. In the second they were measured, and were never idle. Both broke five promises of time, and none about money or answers.
+
+| | First | Second |
+|---|---|---|
+| Median wait | 2.4 s | 3.5 s |
+| Pending for over 10 s | 339 of 11,833 | 474 of 8,484 |
+| The longest silence of a group that it printed | 63 s | 28 s |
+| A wiped peer was not ready after 60 s | 0 | 1 |
+
+Starved processors are the likely cause. But no run was made on more cores, and the wiped peer was not traced. The page now says that the checker needs spare processors.
+
+Not tried: any build or install, `harbourline-node`, the Rust and JavaScript examples, the trading page, systemd, containers, a proxy, archives and retention, an upgrade with a stop, and anything on several machines.
