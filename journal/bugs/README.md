@@ -9,6 +9,7 @@ Each bug that was found in format 3 or since has a file here: how it showed, its
 Nothing that matters has been fixed.
 
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
+- [The audit calls a group's history lost when it was given no folder for it](audit-calls-an-absent-folder-lost.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [An edit holds behind an order that waits, and no instant exchange explains the race](edit-holds-behind-a-waiting-order.md)
@@ -45,6 +46,7 @@ Nothing that matters has been fixed.
 - [An order that is cancelled while it waits for room is reported as overload](sim-cancelled-order-counts-as-overload.md)
 - [Three simulator seeds break a limit of time](sim-seeds-that-wait-too-long.md)
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
+- [`status` calls a rebuilt group stopped while it trades](status-calls-a-rebuilt-group-stopped.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [An order that waits with no place can be passed](waiting-order-has-no-place.md)
