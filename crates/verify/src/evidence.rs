@@ -73,12 +73,16 @@ impl Proven {
     /// An extract of only the records that `keep` picks; `None` if it picks none.
     pub fn cut(&self, mut keep: impl FnMut(RecordRef, &Record) -> bool) -> Option<Extract> {
         let kept = self.records.iter().filter(|(at, record)| keep(*at, record));
-        let indices: Vec<u32> = kept.map(|(at, _)| at.index).collect();
+        self.part(&Vec::from_iter(kept.map(|(at, _)| at.index)))
+    }
+
+    /// `indices` must be ascending, and among its records.
+    fn part(&self, indices: &[u32]) -> Option<Extract> {
         match indices.len() {
             0 => None,
             all if all == self.extract.records.len() => Some(self.extract.clone()),
             _ => {
-                self.extract.part(self.tree.get_or_init(|| self.extract.tree()).as_ref()?, &indices)
+                self.extract.part(self.tree.get_or_init(|| self.extract.tree()).as_ref()?, indices)
             }
         }
     }
@@ -124,8 +128,12 @@ impl Evidence {
 
     /// Extracts of just the records in `wanted`, each once, to save or pass on.
     pub fn cut(&self, wanted: &[RecordRef]) -> Vec<Extract> {
-        let mut wanted = wanted.iter().collect::<BTreeSet<_>>();
-        let cut = |proven: &Arc<Proven>| proven.cut(|at, _| wanted.remove(&at));
+        let mut wanted = BTreeSet::from_iter(wanted.iter().copied());
+        // An extract may hold thousands of answers, and each is cut from it.
+        let cut = |proven: &Arc<Proven>| {
+            let held = wanted.extract_if(.., |at| proven.get(*at).is_some());
+            proven.part(&Vec::from_iter(held.map(|at| at.index)))
+        };
         self.0.iter().filter_map(cut).collect()
     }
 
