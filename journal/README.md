@@ -412,6 +412,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1331 [The Python tests that went with its own client](1331-pythons-deleted-tests.md)
 - 1332 [Hearing out the other URLs](1332-hearing-out-the-other-urls.md)
 - 1430 [A broker that is down is heard out](1430-a-broker-that-is-down-is-heard-out.md)
+- 1432 [Python's rate of iocs](1432-pythons-rate-of-iocs.md)
 - 1091 [Brokers by URL, and a key that lies elsewhere](1091-brokers-by-url.md)
 - 1092 [The client's speed in WebAssembly](1092-speed-in-webassembly.md)
 
