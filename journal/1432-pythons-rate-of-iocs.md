@@ -19,7 +19,7 @@ Nothing else is above 7%. What follows is Python's interpreter, its garbage coll
 
 ## On an idle machine
 
-`clients/python/bench/rates.py`, with the profile `timing` on 32 cores, the two commits in turn. The host was disturbed in the last two runs of the new one, where Rust's rates fell too.
+`clients/python/bench/rates.py`, with the profile `timing` on 32 cores, `b0fe7407` and this change on it in turn. The host was disturbed in the last two runs of the new one, where Rust's rates fell too.
 
 | A second | Rust, before | Python, before | Rust, after | Python, after |
 |---|---|---|---|---|

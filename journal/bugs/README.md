@@ -43,7 +43,6 @@ Nothing that matters has been fixed.
 - [Retired keys of two groups deceive a new client in a partition](retired-keys-deceive-a-new-client.md)
 - [A broker with no seat does not serve the opening balances](seatless-broker-has-no-opening.md)
 - [A short cut has takers refused](short-cut-has-a-line-refused.md)
-- [An order that is cancelled while it waits for room is reported as overload](sim-cancelled-order-counts-as-overload.md)
 - [Three simulator seeds break a limit of time](sim-seeds-that-wait-too-long.md)
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
 - [`status` calls a rebuilt group stopped while it trades](status-calls-a-rebuilt-group-stopped.md)
@@ -105,6 +104,7 @@ It was reported, and breaks no promise.
 - [Five passes that were argued to break no promise](passes-that-break-no-promise.md)
 - [A sale that finds some lots may pass a saved bid](sale-may-pass-a-saved-bid.md)
 - [Settlement asserts on terms from another group: no input found](settlement-of-hostile-terms.md)
+- [An order that is cancelled while it waits for room is reported as overload](sim-cancelled-order-counts-as-overload.md)
 - [A slow denial, and fees for a closed reserve](two-leads-that-are-no-bugs.md)
 
 ## Obsolete

@@ -1,6 +1,7 @@
 //! What the clients verified must be what the final history says.
 
 use super::{
+    bounds::STALL_MS,
     liveness::{groups_of, is_sound},
     variant,
 };
@@ -20,6 +21,17 @@ use std::{
 
 /// How long after an outage its groups may still refuse orders.
 const RECOVERY: Micros = 5 * SECOND;
+
+/// Whether an order was not sent only since its own client cancelled it, in less time than a stall takes.
+fn was_taken_back_at_once(world: &World, order: &Sent) -> bool {
+    let Some((ended, Outcome::NotSent(_))) = order.ended else { return false };
+    ended < order.at + STALL_MS * MILLISECOND
+        && world.sent.iter().any(|it| {
+            it.act.action == Action::Cancel { order: order.id }
+                && it.act.client == order.act.client
+                && it.at <= ended
+        })
+}
 
 /// An outcome's kind, in a few words.
 pub fn describe(outcome: &Outcome) -> String {
@@ -84,7 +96,9 @@ pub fn check(world: &World, records: &[(RecordRef, Millis, Record)]) -> Result<(
         };
         let reach = || world.plan.during(exposure(world, sent));
         ensure!(
-            !sent.was_turned_away() || reach().is_disturbed(id.group),
+            !sent.was_turned_away()
+                || was_taken_back_at_once(world, sent)
+                || reach().is_disturbed(id.group),
             "{id} met overload: its group stalled with at most one faulty member"
         );
         let lost_a_group = answer(sent).and_then(Answer::refusal).filter(|reason| {

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 pub const BOUND_MS: Millis = 10_000;
 /// The longest that one faulty member may keep the others' inputs waiting for a block.
-const STALL_MS: Millis = 250;
+pub const STALL_MS: Millis = 250;
 
 /// G5: with no more than one fast clock, a group's time is never ahead of the true time.
 pub fn group_time(world: &World, commit: &[u8]) -> Result<()> {
