@@ -152,6 +152,12 @@ class Liar:
         """Only the copies of requests that it holds are still kept back."""
         self.lie, self.instead = honest, {}
 
+    def restart(self) -> None:
+        """Heals it, and ends its sessions. In one whose Welcome it dropped, a client waits 8 s."""
+        self.heal()
+        self.go_down()
+        self.is_down = False
+
     def keep(self, call: Call) -> None:
         """Passes on no copy of it, until `deliver`."""
         self._held.append(call.message)

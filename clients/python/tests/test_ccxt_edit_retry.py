@@ -33,9 +33,7 @@ async def test_an_edit_by_name_that_is_repeated_gives_the_replacement(
         liar.lie = lambda _: None
         with pytest.raises(ccxt.RequestTimeout):
             await edit()
-        liar.heal()
-        # A broker that has been silent is dialled again only after a pause.
-        bot.timeout = 30_000
+        liar.restart()
         (resting,) = await owner.fetch_open_orders(MARKET)
         assert resting.price == 1010
         again = await edit()
@@ -115,9 +113,7 @@ async def test_an_edit_that_ran_is_not_called_unsent_if_the_link_fails_after_a_r
             await edit()
         with pytest.raises(ccxt.RequestTimeout):
             await edit()
-        liar.heal()
-        # A broker that has been silent is dialled again only after a pause.
-        bot.timeout = 30_000
+        liar.restart()
         assert (await edit())["price"] == 1010
 
 

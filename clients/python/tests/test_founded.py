@@ -237,6 +237,20 @@ async def test_a_hidden_key_is_in_no_call_before_its_order_has_a_place(
     assert client.account not in str([call.message for call in before])
 
 
+async def test_nor_when_it_asks_what_became_of_a_seal_that_is_kept_back(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], seal=True)
+    liar.hold_requests()
+    placing = client.create_order(MARKET, "limit", "buy", "0.1", 10, time_in_force="IOC")
+    with pytest.raises((hl.NeverRan, hl.OutcomeUnknown)):
+        await placing
+    assert liar.calls("Fate")
+    assert client.account not in str([call.message for call in liar.asked])
+    await client.fetch_balance(["EUR"])
+    assert client.account in str([call.message for call in liar.asked])
+
+
 async def test_a_private_answer_is_found_through_its_fate(trader: NewTrader, liar: Liar) -> None:
     async def keep_the_answer(call: Call) -> None:
         await liar.deliver(call)
@@ -359,9 +373,10 @@ async def test_a_maker_has_its_own_trades_and_certificate_and_no_other_makers(
     assert [trade.id for trade in proof.trades] == [own.id]
 
     for text in proof.file, *(it.text for it in certificates):
-        assert bytes.fromhex(other.account) not in b"".join(
-            base64.b64decode(it + "==") for it in re.findall('"([A-Za-z0-9+/]{100,})=*"', text)
-        )
+        encoded = re.findall('"([A-Za-z0-9+/]{100,})=*"', text)
+        shown = b"".join(base64.b64decode(it + "==") for it in encoded)
+        assert bytes.fromhex(taker.account) in shown or taker.account in text.lower()
+        assert bytes.fromhex(other.account) not in shown
         assert other.account not in text.lower()
     for certificate in certificates:
         assert [(it.id, it.taker.lower()) for it in proved(dev, certificate)] == [

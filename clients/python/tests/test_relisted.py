@@ -129,8 +129,21 @@ async def test_a_stop_follows_its_symbol_to_the_successor(
         liar.lie = keeping(lambda it: header(it)["group"] != EUR or "Handovers" in str(records(it)))
     async with hl.Client(hl.Network.load(dev.genesis), [liar.url], owner._key, timeout=5) as bot:
         others = [bot.load_markets()] if trouble == "another call learns" else []
-        with nullcontext() if others else pytest.raises((hl.OutcomeUnknown, hl.Unavailable)):
+        with nullcontext() if others else pytest.raises(hl.OutcomeUnknown):
             await asyncio.gather(bot.cancel_all_orders(MARKET), *others)
+    assert await owner.fetch_open_orders() == []
+
+
+async def test_so_does_one_with_no_lease(
+    dev: Dev, trader: NewTrader, liar: Liar, tmp_path: Path
+) -> None:
+    await (owner := await trader()).create_order(MARKET, "limit", "sell", 1, 2000)
+    liar.instead["Handovers"] = lambda call: call.relay() if call.group == BTC else silence(call)
+    network = hl.Network.load(shutil.copy(dev.genesis, tmp_path))
+    assert network.market(MARKET).number != owner.network.market(MARKET).number
+    async with hl.Client(network, [liar.url], owner._key, timeout=5) as bot:
+        with pytest.raises(hl.OutcomeUnknown):
+            await bot.cancel_all_orders(MARKET)
     assert await owner.fetch_open_orders() == []
 
 
