@@ -191,6 +191,7 @@ A file may still note a small limit of its fix.
 - [CCXT rounded by a delisted market's steps](ccxt-rounds-by-old-steps.md)
 - [After one error, a CCXT watch of trades failed for good](ccxt-watch-resumes-in-pruned-history.md)
 - [`watch_orders(since=…)` dropped the ends of older orders](ccxt-watch-since-drops-fills.md)
+- [Beside a replay, the checker said that no order reached its book](checker-blames-books-beside-a-replay.md)
 - [The checker took an action that waited for one admitted late](checker-calls-a-wait-a-late-admission.md)
 - [The checker saw a match pass a better offer](checker-flags-a-passed-offer.md)
 - [The outside checker gave a fence 1 s, where J7 gives it 2](checker-gives-a-fence-one-second.md)

@@ -1,4 +1,4 @@
-//! `harbourline-check`: see docs/promises.md.
+//! `harbourline-check`: see docs/checker.md.
 
 use anyhow::{Context, Result};
 use clap::Parser;

@@ -194,3 +194,16 @@ fn an_answer_may_list_an_edit_that_never_closes_only_if_that_was_never_placed() 
     };
     assert_eq!([true, false].map(is_caught), [true, false]);
 }
+
+#[test]
+fn a_record_made_beside_a_replay_blames_no_book_for_the_commits_that_it_lacks() {
+    let mut beside = Forgery::calm();
+    beside.0.retain(|event| !matches!(event, Event::Steps(_)));
+    assert!(beside.says("books keep real time", "never reached its book"));
+    for event in &mut beside.0 {
+        if let Event::Start { alone, .. } = event {
+            *alone = false;
+        }
+    }
+    assert!(!beside.breaks("books keep real time"));
+}

@@ -101,7 +101,8 @@ pub fn keeps_real_time(view: &View, tally: &mut Tally) {
             *traded = Some((act.sent_us(), id)).max(*traded);
         }
     });
-    for (id, act) in view.acts.iter().filter(|(id, act)| rests(**id, act)) {
+    // A record that was made beside a replay has no commits to show what reached a book.
+    for (id, act) in view.acts.iter().filter(|(id, act)| view.alone && rests(**id, act)) {
         let Some(end) = act.closing().or(act.close()) else { continue };
         let until = view.timeline.moment(id.group, end.time).latest;
         if troubles.spares(&view.groups_of(act), act.sent_us() / 1000, until) {
