@@ -272,6 +272,25 @@ async fn a_retry_is_not_called_refused_while_its_first_try_may_run() {
     );
 }
 
+#[tokio::test]
+async fn a_lost_try_that_a_cancel_by_client_id_has_barred_is_waited_for_no_more() {
+    let (served, trader) =
+        (Served::start(Manner::Honest).await, Trader::new(fixture::trader_key(0)));
+    let (client, group, name) = (&served.client, GroupId(1), ClientId::from(7));
+    client.time(group).await.unwrap();
+    served.brokers().loses_orders = true;
+    served.brokers().ledger.answers_cancels = true;
+    let named = Options { client_id: Some(name), ..Options::default() };
+    let lost = client.send(&trader, vec![(order(PostOnly), named)]).await.unwrap().remove(0);
+    assert_eq!(client.try_under_way(&trader, name).await, Some(lost.unwrap().id));
+
+    served.brokers().ledger.refuses_next = Some(Reason::UnknownClientId);
+    let cancel = Action::CancelNamed { order: NamedOrder::new(name, None).into() };
+    let missed = client.act(&trader, cancel, Options::in_group(group)).await;
+    assert!(matches!(missed, Err(Error::Refused { reason: Reason::UnknownClientId, .. })));
+    assert_eq!(client.try_under_way(&trader, name).await, None);
+}
+
 #[test]
 fn a_large_repeat_needs_few_fetches() {
     let mut world = World::new(&[0], 10 * MS);

@@ -256,6 +256,7 @@ impl Client {
                 ) {
                     return self.act_in_time(trader, action, options).await;
                 }
+                self.tell(move |hub| hub.tries.end_unplaced(id));
             }
         }
         result

@@ -52,6 +52,8 @@ pub struct Brokers {
     pub manners: BTreeMap<PeerId, Manner>,
     /// The groups lose all input.
     pub outage: bool,
+    /// Every request but a cancel is lost.
+    pub loses_orders: bool,
     /// This group answers no read.
     pub silent: Option<GroupId>,
     /// Heights below this are no longer kept.
@@ -85,6 +87,7 @@ impl Brokers {
             ledger,
             manners,
             outage: false,
+            loses_orders: false,
             silent: None,
             kept_from: 0,
             keeper_is_away: false,
@@ -144,6 +147,7 @@ impl Brokers {
             match (self.manner(peer), message) {
                 (_, ClientMessage::Ping) => self.welcome(peer),
                 (Manner::Paused | Manner::Censor | Manner::Dead, _) => {}
+                (_, ClientMessage::Submit(it)) if self.loses_orders && !it.request.is_protective() => {}
                 (Manner::Reject(reason), ClientMessage::Submit(signed)) => {
                     let ids = signed.request.identified().map(|(id, _)| id).collect();
                     self.out.push((peer, BrokerMessage::Rejected { ids, reason }));
