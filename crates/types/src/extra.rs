@@ -63,51 +63,42 @@ impl Extra {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Extras<'a>(pub(crate) &'a [(u8, Extra)]);
 
+/// What the extra of one variant holds, if `extras` has that.
+macro_rules! value_of {
+    ($extras:expr, $variant:ident) => {
+        $extras
+            .iter()
+            .find_map(|extra| if let Extra::$variant(value) = extra { Some(value) } else { None })
+    };
+}
+
 impl<'a> Extras<'a> {
     pub fn iter(self) -> impl Iterator<Item = &'a Extra> {
         self.0.iter().map(|(_, extra)| extra)
     }
 
     pub fn client_id(self) -> Option<&'a ClientId> {
-        self.0.iter().find_map(|(_, extra)| match extra {
-            Extra::ClientId(id) => Some(id),
-            _ => None,
-        })
+        value_of!(self, ClientId)
     }
 
     pub fn inherited(self) -> Option<&'a ClientId> {
-        self.0.iter().find_map(|(_, extra)| match extra {
-            Extra::Inherits(id) => Some(id),
-            _ => None,
-        })
-    }
-
-    pub fn first_tried(self) -> Option<Millis> {
-        self.0.iter().find_map(|(_, extra)| match extra {
-            Extra::FirstTried(time) => Some(*time),
-            _ => None,
-        })
-    }
-
-    pub fn memo(self) -> Option<&'a Memo> {
-        self.0.iter().find_map(|(_, extra)| match extra {
-            Extra::Memo(memo) => Some(memo),
-            _ => None,
-        })
-    }
-
-    pub fn same_as(self) -> Option<Fingerprint> {
-        self.0.iter().find_map(|(_, extra)| match extra {
-            Extra::SameAs(fingerprint) => Some(*fingerprint),
-            _ => None,
-        })
+        value_of!(self, Inherits)
     }
 
     pub fn try_under(self) -> Option<&'a ClientId> {
-        self.0.iter().find_map(|(_, extra)| match extra {
-            Extra::TryUnder(id) => Some(id),
-            _ => None,
-        })
+        value_of!(self, TryUnder)
+    }
+
+    pub fn first_tried(self) -> Option<Millis> {
+        value_of!(self, FirstTried).copied()
+    }
+
+    pub fn memo(self) -> Option<&'a Memo> {
+        value_of!(self, Memo)
+    }
+
+    pub fn same_as(self) -> Option<Fingerprint> {
+        value_of!(self, SameAs).copied()
     }
 
     pub fn is_full_size(self) -> bool {

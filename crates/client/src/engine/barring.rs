@@ -8,13 +8,14 @@
 //! - It may be a repeat: it is sent again, to be told of the first try. It never ends as `NeverRan`.
 
 use super::Core;
-use super::jobs::{Body, Job, Work};
+use super::jobs::{Job, Work};
 use super::resolve::Pending;
 use crate::{Answer, Options, Outcome, Proven, Trader};
 use harbourline_types::{Account, Action, ActionId, Fate, Reason, Record};
 use std::sync::Arc;
 
 /// Who signed a request in this program.
+#[derive(Clone)]
 pub struct Author {
     pub trader: Trader,
     pub hides_key: bool,
@@ -66,23 +67,18 @@ impl Core {
     /// Bars the orders of a request that was turned away for load.
     pub(super) fn bar_orders(&mut self, number: u64) {
         let job = &self.jobs.table[&number];
-        let (
-            Work::Request { body: Body::Plain(signed) | Body::ToSeal(signed), open, .. },
-            Some(Author { trader, hides_key }),
-            Some(Reason::Overloaded),
-        ) = (&job.work, &job.author, job.turned_away)
+        let (Some(signed), Some(Author { trader, hides_key: seal }), Some(Reason::Overloaded)) =
+            (job.work.signed().cloned(), job.author.clone(), job.turned_away)
         else {
             return;
         };
-        let (signed, open, trader, seal) =
-            (signed.clone(), open.clone(), trader.clone(), *hides_key);
         for (position, (order, action)) in signed.request.identified().enumerate() {
             let extras = signed.request.extras_of(position);
             let try_under = extras.client_id().copied();
             let first_tried = try_under.and(extras.first_tried());
             let options = Options { seal, try_under, first_tried, ..Options::default() };
             if action.is_order()
-                && open.contains(&order)
+                && self.actions.get(&order).is_some_and(|pending| pending.job() == Some(number))
                 && let Ok(bar) = self.submit(self.now, &trader, Action::bar(order), options)
                 && let Some(pending) = self.actions.get_mut(&bar)
             {
@@ -124,12 +120,10 @@ impl Core {
         let Some(job) = self.jobs.table.get(&number).filter(|it| it.author.is_some()) else {
             return;
         };
-        let Work::Request { body: Body::Plain(signed) | Body::ToSeal(signed), .. } = &job.work
-        else {
-            return;
-        };
-        let is_barred = signed.request.owner == *owner
-            && signed.request.identified().any(|(id, action)| id == order && action.is_order());
+        let is_barred = job.work.signed().is_some_and(|signed| {
+            signed.request.owner == *owner
+                && signed.request.identified().any(|(id, action)| id == order && action.is_order())
+        });
         if let hint @ Some(Reason::Overloaded) = job.turned_away.filter(|_| is_barred) {
             if self.close_in_job(number, order, false) {
                 self.jobs.remove(number);

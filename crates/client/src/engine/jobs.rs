@@ -3,8 +3,8 @@
 use super::pace::{Budget, Effort, Patience};
 use crate::Ticket;
 use harbourline_types::{
-    Action, ActionId, Fetch, GroupId, Match, Micros, PeerId, Read, Reason, Seal, Select,
-    SignedRequest, SignedSeal,
+    ActionId, Fetch, GroupId, Match, Micros, PeerId, Read, Reason, Seal, Select, SignedRequest,
+    SignedSeal,
 };
 use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
@@ -60,23 +60,22 @@ pub enum Work {
     Fetch(Fetch, Purpose),
 }
 
-fn may_claim((_, action): &(u64, Action)) -> bool {
-    matches!(action, Action::Place(_) | Action::Take { .. } | Action::Sweep { .. })
-}
-
 impl Body {
+    /// The request, unless only its group can open it.
+    pub fn signed(&self) -> Option<&Arc<SignedRequest>> {
+        match self {
+            Body::Plain(signed) | Body::ToSeal(signed) => Some(signed),
+            Body::Sealed(..) => None,
+        }
+    }
+
     pub fn is_protective(&self) -> bool {
-        matches!(self, Body::Plain(it) | Body::ToSeal(it) if it.request.is_protective())
+        self.signed().is_some_and(|signed| signed.request.is_protective())
     }
 
     /// Whether it has nothing but orders, as far as can be seen.
     pub fn only_trades(&self) -> bool {
-        match self {
-            Body::Plain(signed) | Body::ToSeal(signed) => {
-                signed.request.actions.iter().all(may_claim)
-            }
-            Body::Sealed(..) => true,
-        }
+        self.signed().is_none_or(|signed| signed.request.actions.iter().all(|it| it.1.is_order()))
     }
 }
 
@@ -84,7 +83,7 @@ impl Work {
     pub fn effort(&self) -> Effort {
         match self {
             Work::Request { body: Body::Plain(signed), .. }
-                if !signed.request.actions.iter().any(may_claim) =>
+                if !signed.request.actions.iter().any(|it| it.1.is_order()) =>
             {
                 Effort::Plain
             }
@@ -96,6 +95,11 @@ impl Work {
             }
             _ => Effort::Plain,
         }
+    }
+
+    /// The request that it sends, if this client can read that.
+    pub fn signed(&self) -> Option<&Arc<SignedRequest>> {
+        if let Work::Request { body, .. } = self { body.signed() } else { None }
     }
 
     /// The seal that it passes on, with its caller's tag.

@@ -72,9 +72,7 @@ impl Core {
     pub(super) fn seek_signature(&mut self, number: u64) {
         let Some(job) = self.jobs.table.get_mut(&number) else { return };
         let signer = job.author.as_ref().and_then(|it| it.trader.key.signer());
-        let (Some(signer), Work::Request { body: Body::Plain(it) | Body::ToSeal(it), .. }) =
-            (signer.cloned(), &job.work)
-        else {
+        let (Some(signer), Some(it)) = (signer.cloned(), job.work.signed().cloned()) else {
             return;
         };
         job.wait = Wait::Signature;

@@ -147,7 +147,8 @@ impl Brokers {
             match (self.manner(peer), message) {
                 (_, ClientMessage::Ping) => self.welcome(peer),
                 (Manner::Paused | Manner::Censor | Manner::Dead, _) => {}
-                (_, ClientMessage::Submit(it)) if self.loses_orders && !it.request.is_protective() => {}
+                (_, ClientMessage::Submit(it))
+                    if self.loses_orders && !it.request.is_protective() => {}
                 (Manner::Reject(reason), ClientMessage::Submit(signed)) => {
                     let ids = signed.request.identified().map(|(id, _)| id).collect();
                     self.out.push((peer, BrokerMessage::Rejected { ids, reason }));
