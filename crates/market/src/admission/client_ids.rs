@@ -1,4 +1,7 @@
 //! An id that a trader chose lets one action run, however often it is signed (O9).
+//!
+//! A try takes its id only if no action holds that and none can have held it. One that is held gets
+//! `Duplicate`. Wherever the ledger may have forgotten a holder, the answer is `RetryTooOld`, never "free".
 
 use crate::actions::names::series::Numbered;
 use crate::actions::names::{BOND_OWED, Name, Named};
@@ -7,8 +10,8 @@ use crate::exchange::Exchange;
 use crate::rows::Term;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
-    Action, ActionId, ClientId, Duplicate, Fate, Fingerprint, Millis, Output, Party, Reason,
-    Record, Request, SignedRequest,
+    Action, ActionId, ClientId, Duplicate, Extras, Fate, Fingerprint, Millis, Output, Party,
+    Reason, Record, Request, SignedRequest,
 };
 use std::sync::Arc;
 
@@ -16,6 +19,33 @@ use std::sync::Arc;
 const DATED_AHEAD_MS: Millis = 15_000;
 /// A date that is further ahead than this could outlast an id that is held for a day.
 const MOST_AHEAD_MS: Millis = 3_600_000;
+
+/// An action that has been admitted under a client id.
+struct Try<'a> {
+    party: Party,
+    request: &'a Request,
+    position: usize,
+    action: &'a Action,
+    extras: Extras<'a>,
+    fingerprint: Fingerprint,
+    text: &'a ClientId,
+    /// The name that it would hold. A transfer's may be the account's, and not its key's `own`.
+    name: Name,
+    own: Name,
+    exact: Option<Name>,
+}
+
+/// The action that has a try's client id.
+struct Holder {
+    id: ActionId,
+    fingerprint: Fingerprint,
+    fate: Fate,
+}
+
+/// The name under which an earlier format may have filed the very bytes of `text`, if that differs.
+fn exact_name(request: &Request, text: &ClientId) -> Option<Name> {
+    (text.look() != text.as_str()).then(|| Name::exact(&request.namer(), text.as_str()))
+}
 
 impl Exchange {
     /// Runs the action at `position`, now or after its wait, if it can have the client id `text`.
@@ -26,7 +56,16 @@ impl Exchange {
         (signed, position): (&Arc<SignedRequest>, usize),
         out: &mut Output,
     ) {
-        if self.take_client_id(party, (name, text), (&signed.request, position), out) {
+        let tried = self.name_try(party, (name, text), (&signed.request, position));
+        if let Some(first) = self.heir_asked_for(&tried) {
+            let (Party { order: id, owner }, fate) = (party, self.fate(&first));
+            let duplicate = Duplicate { id, owner, first, same: false, fate, first_action: None };
+            self.answer_duplicate(duplicate, out);
+        } else if let Some(holder) = self.holder_for(&tried) {
+            self.answer_repeat(&tried, holder, out);
+        } else if let Err(reason) = self.take_client_id(&tried, out) {
+            self.refuse(party, reason, out);
+        } else {
             self.run_or_wait(party, (signed, position), out);
         }
     }
@@ -48,9 +87,8 @@ impl Exchange {
         let extras = request.extras_of(position);
         let has_not_come = |_: &_| matches!(self.fate(order), Fate::NotYet | Fate::Never);
         let Some(text) = extras.try_under().filter(has_not_come) else { return Ok(()) };
-        let (namer, date) = (request.namer(), extras.first_tried());
-        let exact = (text.look() != text.as_str()).then(|| Name::exact(&namer, text.as_str()));
-        let mut names = [Name::new(&namer, text)].into_iter().chain(exact).map(Name::of_order);
+        let (own, date) = (Name::new(&request.namer(), text), extras.first_tried());
+        let mut names = [own].into_iter().chain(exact_name(request, text)).map(Name::of_order);
         let may_be_repeat = names.any(|name| self.actions.names.may_have_order(&name, self.cx.now))
             || self.may_have_forgotten(Term::Day, date)
             || self.may_be_in_range((request, text), date);
@@ -62,104 +100,124 @@ impl Exchange {
         matches!(action, Action::Place(it) if it.expires_at.is_some_and(|time| time <= self.cx.now))
     }
 
-    /// Gives the action at `position` its client id. If another action holds that, or it cannot be
-    /// given, answers this one and returns false.
-    fn take_client_id(
-        &mut self,
+    /// An order for nothing asks too, though it bars other tries if it is refused.
+    fn is_question(&self, action: &Action) -> bool {
+        self.only_asks(action) || action.limits().all(|leg| leg.lots == 0)
+    }
+
+    fn name_try<'a>(
+        &self,
         party: Party,
-        (own, text): (Name, &ClientId),
-        (request, position): (&Request, usize),
-        out: &mut Output,
-    ) -> bool {
-        let Party { order: id, owner } = party;
-        let (asked, extras) = (&request.actions[position].1, request.extras_of(position));
-        let (term, names) = (Term::of(asked), &self.actions.names);
-        let action = Fingerprint::of(asked, extras);
-        let is_forbidden = term == Term::Ever && !self.may_transfer(request, asked);
-        // An earlier format may have filed its very bytes.
-        let exact = (text.look() != text.as_str())
-            .then(|| Name::exact(&request.namer(), text.as_str()).for_action(asked));
-        let is_held = |name: &Name| {
-            names.open.called(name).is_some()
-                || names.lapsing(name, (asked, action), self.cx.now).is_some()
-        };
-        let own = exact.filter(is_held).unwrap_or(own);
-        let name = match term {
-            Term::Ever => self.name_of_transfer(request, (own, text), (asked, action)),
+        (own, text): (Name, &'a ClientId),
+        (request, position): (&'a Request, usize),
+    ) -> Try<'a> {
+        let (action, extras) = (&request.actions[position].1, request.extras_of(position));
+        let fingerprint = Fingerprint::of(action, extras);
+        let exact = exact_name(request, text).map(|name| name.for_action(action));
+        let own = exact.filter(|name| self.is_held(name, (action, fingerprint))).unwrap_or(own);
+        let name = match Term::of(action) {
+            Term::Ever => self.name_of_transfer(request, (own, text), (action, fingerprint)),
             Term::Day => own,
             Term::Minute => self.name_for_key(request, own, text),
         };
-        let is_question = self.only_asks(asked) || asked.limits().all(|leg| leg.lots == 0);
-        let may_be_in_range =
-            || asked.is_order() && self.may_be_in_range((request, text), extras.first_tried());
-        let heir =
-            (is_question && asked.is_order()).then(|| names.heir(name, self.cx.now)).flatten();
-        if let Some(first) = heir.map(|key| key.id(self.cx.group)) {
-            let (same, fate, first_action) = (false, self.fate(&first), None);
-            self.answer_duplicate(Duplicate { id, owner, first, same, fate, first_action }, out);
-            return false;
+        Try { party, request, position, action, extras, fingerprint, text, name, own, exact }
+    }
+
+    fn is_held(&self, name: &Name, asked: (&Action, Fingerprint)) -> bool {
+        let names = &self.actions.names;
+        names.open.called(name).is_some() || names.lapsing(name, asked, self.cx.now).is_some()
+    }
+
+    /// A question finds the replacement that has inherited its id, where a retry finds the first order.
+    fn heir_asked_for(&self, tried: &Try) -> Option<ActionId> {
+        let asks = tried.action.is_order() && self.is_question(tried.action);
+        let heir = asks.then(|| self.actions.names.heir(tried.name, self.cx.now))??;
+        Some(heir.id(self.cx.group))
+    }
+
+    fn holder_for(&self, tried: &Try) -> Option<Holder> {
+        let (names, group) = (&self.actions.names, self.cx.group);
+        if let Some(open) = names.open.called(&tried.name) {
+            let id = open.key.id(group);
+            return Some(Holder { id, fingerprint: open.action, fate: self.fate(&id) });
         }
-        let (first, held, fate) = if let Some(open) = names.open.called(&name) {
-            let first = open.key.id(self.cx.group);
-            (first, open.action, self.fate(&first))
-        } else if let Some(over) = names.lapsing(&name, (asked, action), self.cx.now) {
-            let Ended { key, answer, filled } = over.ended;
-            let fate = Fate::Answered { answer: answer.record(self.cx.group), filled, open: None };
-            (key.id(self.cx.group), over.action, fate)
-        } else {
-            let is_unsure = self.may_have_forgotten(term, extras.first_tried())
-                || asked.is_order()
-                    && [own].iter().chain(&exact).any(|name| names.traces.has(name, self.cx.now))
-                || may_be_in_range()
-                || names.heirs.all_called(name).next().is_some();
-            if self.only_asks(asked) {
-                let reason = if is_unsure { Reason::RetryTooOld } else { Reason::Expired };
-                self.refuse(party, reason, out);
-                return false;
-            }
-            let is_plain = text.is_plain() || asked.is_protective();
-            let (key, action, text) = ((&id).into(), action.under(text), text.as_str().into());
-            let alias = (own != name).then_some(own);
-            let (bonded_until, in_range, generation) = Default::default();
-            let mut named =
-                Named { name, alias, key, action, text, term, bonded_until, in_range, generation };
-            let verdict = match is_unsure {
-                // At once, since the key could gain the right during a wait, and pay under its own name.
-                _ if is_forbidden && self.signer_may_read(request) => {
-                    self.accounts.authorise(&self.cx, request, asked)
-                }
-                // It may not learn whether another key has paid, so it is never told that none has.
-                _ if is_forbidden => Err(Reason::RetryTooOld),
-                true => Err(Reason::RetryTooOld),
-                false if !is_plain => Err(Reason::HiddenCharacter),
-                false => self.find_room(party, &mut named, (request, position), out),
-            };
-            if let Err(reason) = verdict {
-                self.actions.tries.note_refusal(&self.cx, &named, out.height());
-                self.refuse(party, reason, out);
-                return false;
-            }
-            self.actions.names.open.insert(named);
-            return true;
+        let over = names.lapsing(&tried.name, (tried.action, tried.fingerprint), self.cx.now)?;
+        let Ended { key, answer, filled } = over.ended;
+        let fate = Fate::Answered { answer: answer.record(group), filled, open: None };
+        Some(Holder { id: key.id(group), fingerprint: over.action, fate })
+    }
+
+    fn fits_range(&self, tried: &Try) -> bool {
+        tried.action.is_order()
+            && self.may_be_in_range((tried.request, tried.text), tried.extras.first_tried())
+    }
+
+    /// Whether an action may have run under an id that has no holder.
+    fn is_unsure_of(&self, tried: &Try) -> bool {
+        let names = &self.actions.names;
+        let has_trace = |name: &Name| names.traces.has(name, self.cx.now);
+        self.may_have_forgotten(Term::of(tried.action), tried.extras.first_tried())
+            || tried.action.is_order() && [tried.own].iter().chain(&tried.exact).any(has_trace)
+            || self.fits_range(tried)
+            || names.heirs.all_called(tried.name).next().is_some()
+    }
+
+    /// Gives a try the client id that has no holder.
+    fn take_client_id(&mut self, tried: &Try, out: &mut Output) -> Verdict {
+        let &Try { party, request, position, action, text, name, own, .. } = tried;
+        let (term, is_unsure) = (Term::of(action), self.is_unsure_of(tried));
+        if self.only_asks(action) {
+            return Err(if is_unsure { Reason::RetryTooOld } else { Reason::Expired });
+        }
+        let mut named = Named {
+            name,
+            alias: (own != name).then_some(own),
+            key: (&party.order).into(),
+            action: tried.fingerprint.under(text),
+            text: text.as_str().into(),
+            term,
+            bonded_until: None,
+            in_range: None,
+            generation: 0,
         };
+        let is_forbidden = term == Term::Ever && !self.may_transfer(request, action);
+        let verdict = match is_unsure {
+            // At once, since the key could gain the right during a wait, and pay under its own name.
+            _ if is_forbidden && self.signer_may_read(request) => {
+                self.accounts.authorise(&self.cx, request, action)
+            }
+            // It may not learn whether another key has paid, so it is never told that none has.
+            _ if is_forbidden => Err(Reason::RetryTooOld),
+            true => Err(Reason::RetryTooOld),
+            false if !text.is_plain() && !action.is_protective() => Err(Reason::HiddenCharacter),
+            false => self.find_room(party, &mut named, (request, position), out),
+        };
+        match verdict {
+            Ok(()) => self.actions.names.open.insert(named),
+            Err(_) => self.actions.tries.note_refusal(&self.cx, &named, out.height()),
+        }
+        verdict
+    }
+
+    fn answer_repeat(&mut self, tried: &Try, holder: Holder, out: &mut Output) {
+        let (Party { order: id, owner }, asked) = (tried.party, tried.action);
+        let Holder { id: first, fingerprint: held, fate } = holder;
         let is_first = |action: &Action| {
-            let new = Fingerprint::of(action, extras);
-            held == new.under(text) || held.fits(action, new)
+            let new = Fingerprint::of(action, tried.extras);
+            held == new.under(tried.text) || held.fits(action, new)
         };
         let mut same = is_first(asked);
         let first_action = if same { None } else { self.find_restatement(asked, is_first) };
         same |= first_action.is_some();
         // No range bars an order with a fresh date, so the holder may have come after this one's first try.
-        if !same && !is_question && may_be_in_range() {
-            self.actions.tries.note_refusal_under(&self.cx, name, out.height());
-            self.refuse(party, Reason::RetryTooOld, out);
-            return false;
+        if !same && !self.is_question(asked) && self.fits_range(tried) {
+            self.actions.tries.note_refusal_under(&self.cx, tried.name, out.height());
+            return self.refuse(tried.party, Reason::RetryTooOld, out);
         }
         if same && asked.is_order() {
             self.actions.retries.note((&id).into(), (&first).into(), owner);
         }
         self.answer_duplicate(Duplicate { id, owner, first, same, fate, first_action }, out);
-        false
     }
 
     /// If `action` takes back a retry, answers it with the action to
@@ -197,10 +255,8 @@ impl Exchange {
         (own, text): (Name, &ClientId),
         asked: (&Action, Fingerprint),
     ) -> Name {
-        let (names, shared) = (&self.actions.names, Name::new(&request.owner, text));
-        let is_held = |name: &Name| {
-            names.open.called(name).is_some() || names.lapsing(name, asked, self.cx.now).is_some()
-        };
+        let shared = Name::new(&request.owner, text);
+        let is_held = |name: &Name| self.is_held(name, asked);
         let paid = self.paid_under(&request.owner, own, text);
         if self.may_transfer(request, asked.0) {
             return paid.or_else(|| [shared, own].into_iter().find(is_held)).unwrap_or(shared);
