@@ -35,17 +35,23 @@ Takers were barred by a cancel. Now every order gets a bar, and the rule that sp
 
 With mock brokers, the refusal of an order with a client id is certain within 0.2 s, where it took 15 s.
 
-These are runs of the standard load on one busy machine: 16 peers at three sites on one core, and 10,000 actions a second for 10 s. Waits are the p99 in ms, with the seeds 1, 2 and 3.
+These are runs of the standard load on one busy machine, in turn: 16 peers at three sites on one core, and 10,000 actions a second. Waits are the p99 in ms, with the seeds 1, 2 and 3.
 
-| | Before | Every order barred |
-|---|---|---|
-| Quote | 15,614; 15,368; 15,385 | 6,398; 7,963; 11,239 |
-| Edit | 15,909; 15,401; 15,401 | 6,218; 8,192; 11,043 |
-| Taker | 12,763; 9,535; 12,009 | 9,470; 13,222; 13,222 |
-| Cancel | 6,373; 5,644; 5,063 | 5,284; 6,955; 7,586 |
-| Fills | 6,501; 6,488; 6,326 | 5,548; 5,059; 3,114 |
+| | 40 s: before | 40 s: after | 10 s: before | 10 s: after |
+|---|---|---|---|---|
+| Edit | 20,054; 19,431; 21,037 | 9,732; 6,676; 6,513 | 15,909; 15,401; 15,401 | 6,218; 8,192; 11,043 |
+| Edit that takes | 19,923; 19,431; 22,348 | 10,912; 7,987; 8,233 | 15,565; 15,401; 15,401 | 10,551; 11,256; 11,321 |
+| Taker | 8,053; 8,995; 7,545 | 8,454; 8,217; 6,717 | 12,763; 9,535; 12,009 | 9,470; 13,222; 13,222 |
+| Cancel | 5,521; 5,292; 4,891 | 7,676; 5,964; 5,054 | 6,373; 5,644; 5,063 | 5,284; 6,955; 7,586 |
+| Fills | 21,156; 18,435; 20,295 | 18,892; 17,479; 19,037 | 6,501; 6,488; 6,326 | 5,548; 5,059; 3,114 |
 
-So the wait for the admit-by time is gone, but bars take room from trades. A bar is no faster than a cancel. The slowest takers here are gtc orders whose fills came late.
+The wait for the admit-by time is gone. A refusal now takes the broker's hold of up to 1.8 s, and then as long as a cancel. Here few takers had waited so, and the slowest are gtc orders whose fills came late.
+
+**Bars take room from trades.** Fills fell by 5 to 11% over 40 s, and cancels are slower. Over 10 s fills fell by 15 to 51%. Part of that is likely a bias: an order that is not barred costs a read of its fate, which then comes after the load has ended.
+
+One short run had 9,674 bars beside 11,324 cancels. Of their orders, 57% were makers' quotes, and 12% already had their owner's cancel under way. Sparing those 12% was not built, since the client would have to bar them after all if that cancel failed.
+
+On forty machines past capacity, a taker's p99 was 10,732 ms with this change, in one run. Without it, most runs that tipped gave over 15,000 ms. We did not run the two in turn.
 
 ## What is left
 

@@ -13,4 +13,4 @@ But an independent test repeated an open, half-filled order during 3 s of overlo
 
 **Fix.** Every order is barred. The bar carries its order's client id, and is refused if another try may have run under that. The try is then sent again, and gets the first answer. [Entry 1420](../1420-a-bar-that-asks.md) has the options and the figures.
 
-**Test.** `client` `one_with_a_client_id_learns_its_refusal_as_soon_and_for_one_bar` and `a_repeat_that_is_turned_away_is_told_of_its_first_try_once_there_is_room`; `market` `bars`.
+**Test.** `client` `one_with_a_client_id_learns_its_refusal_as_soon_and_for_one_bar` and `a_repeat_that_is_turned_away_is_told_of_its_first_try_once_there_is_room`; `market` `bars`; and on real peers, Python's `test_the_repeat_of_a_half_filled_order_finds_it_in_an_overload`.

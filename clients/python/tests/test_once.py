@@ -159,6 +159,30 @@ async def test_an_order_that_is_turned_away_is_barred_unless_it_has_come_to_rest
     assert await client.fetch_open_orders(MARKET) == []
 
 
+@pytest.mark.parametrize("refusals", [3, 1_000], ids=["ends", "lasts"])
+async def test_the_repeat_of_a_half_filled_order_finds_it_in_an_overload(
+    trader: NewTrader, liar: Liar, refusals: int
+) -> None:
+    client, seller, copies = await trader([liar.url], timeout=60), await trader(), list[Call]()
+    await seller.create_order(MARKET, "limit", "sell", "0.5", 20)
+    bid = partial(client.create_order, MARKET, "limit", "buy", 1, 20, client_id="half")
+    first = await bid()
+    assert (first.status, float(first.filled)) == ("open", 0.5)
+
+    async def shed(call: Call) -> None:
+        if call.form != "Sealed" or len(copies) == refusals:
+            return await call.relay()
+        copies.append(call)
+        return await call.deny("overloaded")
+
+    liar.instead["request"] = shed
+    again = await bid()
+    assert len(copies) >= 3
+    assert (again.id, again.status, again.filled) == (first.id, "open", first.filled)
+    assert [it.id for it in await client.fetch_open_orders(MARKET)] == [first.id]
+    await client.cancel_order(first.id)
+
+
 async def test_a_retried_take_is_not_told_that_its_own_offer_is_gone(trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
     offer = await maker.create_order(MARKET, "limit", "sell", "0.1", 1000)
