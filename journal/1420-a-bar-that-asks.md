@@ -51,7 +51,7 @@ The wait for the admit-by time is gone. A refusal now takes the broker's hold of
 
 One short run had 9,674 bars beside 11,324 cancels. Of their orders, 57% were makers' quotes, and 12% already had their owner's cancel under way. Sparing those 12% was not built, since the client would have to bar them after all if that cancel failed.
 
-On forty machines past capacity, a taker's p99 was 10,732 ms with this change, in one run. Without it, most runs that tipped gave over 15,000 ms. We did not run the two in turn.
+On forty machines past capacity, a taker's p99 with this change was 10,732 ms, and 20,775 ms in a worse run. Without it, most runs that tipped gave about 15,500 ms, and the worst over 28,000. We did not run the two in turn.
 
 ## What is left
 
