@@ -1,6 +1,8 @@
 //! The panel that decides a late fill, and the messages of an appeal to it (P).
 
-use crate::{Digest, Extract, FillId, Gathered, Genesis, GroupId, Note, RecordRef, Trade};
+use crate::{
+    Commitment, Digest, Extract, FillId, Gathered, Genesis, GroupId, Note, RecordRef, Report, Trade,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -236,29 +238,6 @@ impl TopMark {
             }
         }
     }
-}
-
-/// A proposal as a panel group reported it, up to format 4.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Report {
-    /// The proposer's record.
-    Signed(Extract),
-    /// The panel group's own proposal, as a participant.
-    Own(Ballot, Option<Arc<Commitment>>),
-}
-
-/// A proposal to commit, up to format 4.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Commitment {
-    pub terms: Digest,
-    /// The digest of the Open under which the proposer pledged.
-    pub open: Digest,
-    /// The proposer's Open or Funded record, if it pays.
-    pub funded: Option<RecordRef>,
-    /// The proposer's Granted record and its trades, if it makes.
-    pub granted: Option<(RecordRef, Arc<[Trade]>)>,
-    /// In a fill of three or more groups, the records in which the others pledged.
-    pub pledges: Vec<Extract>,
 }
 
 /// The outcome of a case that was appealed.
