@@ -1,15 +1,6 @@
-//! Tells the inputs and messages that a fill may be waiting on from those that can wait.
+//! Tells the messages that a fill may be waiting on from those that can wait.
 
-use harbourline_types::{
-    Action, Extract, GroupId, Message, PanelStep, Record, Request, Step, TimeInForce, codec,
-};
-
-/// Whether `request` may fill at once, by the kinds of its actions.
-pub fn may_take(request: &Request) -> bool {
-    let may_cross =
-        |action: &Action| matches!(action, Action::Place(o) if o.tif == TimeInForce::Gtc);
-    request.actions.iter().any(|(_, action)| action.only_takes() || may_cross(action))
-}
+use harbourline_types::{Extract, GroupId, Message, PanelStep, Record, Step, codec};
 
 /// Whether a trader's wait depends on this message. The maker group's Ready is one, though it
 /// needs no reply; the home's Ready only lets the maker group settle.

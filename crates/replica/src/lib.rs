@@ -33,7 +33,7 @@ pub use api::*;
 pub use block::{Evidence, Halves, Head, SignedHead, Work};
 pub use evidence::{Accusation, Unproved};
 pub use message::Message;
-pub use order::{Kind, Pacing, Role, Round, Seats, may_overtake};
+pub use order::{Kind, Pacing, Role, Round, Seats};
 pub use replica::Replica;
 pub use stages::{Histogram, Stages, Timer};
 pub use status::*;

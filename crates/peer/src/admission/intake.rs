@@ -1,7 +1,7 @@
 //! An input's way in: limits first, and then signatures, in batches.
 
 use super::Admission;
-use super::quota::{Traffic, is_protective, weight};
+use super::quota::{Traffic, weight};
 use crate::context::Context;
 use crate::outbox::Asker;
 use crate::routing::route_health::RouteHealth;
@@ -106,7 +106,7 @@ impl Admission {
             (Asker::Client(session), _) => {
                 let (now, rate) = (cx.now.monotonic, cx.tuning.limits.session_rate / RESERVE_SHARE);
                 self.charge(cx, from, Traffic::Inputs, weight(input))
-                    || is_protective(input)
+                    || input.class().is_protective()
                         && (cx.outbox.sessions.reserve(session))
                             .is_some_and(|it| it.take(now, weight(input), rate))
             }

@@ -5,6 +5,7 @@ mod lease_wait;
 pub mod passes;
 mod peer_score;
 pub mod quota;
+mod remarks;
 mod repeats;
 pub mod spot_checks;
 mod wave;
@@ -12,23 +13,18 @@ pub mod words;
 
 use crate::context::Context;
 use crate::outbox::Asker;
-use harbourline_types::io::SessionId;
-use harbourline_types::{ActionId, Digest, Input, PublicKey};
+use harbourline_types::{Digest, Input, PublicKey};
 use peer_score::PeerScore;
 use quota::{Rates, Usage};
 use repeats::Repeats;
 use spot_checks::SpotChecks;
-use std::collections::BTreeSet;
 
 pub struct Admission {
     /// Inputs that wait for the next batch of checks.
     unchecked: Vec<(Asker, Input)>,
     pub for_next_wave: wave::Wave,
     pub lease_wait: lease_wait::LeaseWait,
-    /// The first actions of those whose senders will take an early refusal.
-    pub refusable: BTreeSet<ActionId>,
-    /// The same for the seals that their senders call cancels.
-    pub called_cancels: BTreeSet<(SessionId, ActionId)>,
+    pub remarks: remarks::Remarks,
     pub spot_checks: SpotChecks,
     pub repeats: Repeats,
     pub words: words::WordCredit,
@@ -52,8 +48,7 @@ impl Admission {
             unchecked: Vec::new(),
             for_next_wave: Default::default(),
             lease_wait: Default::default(),
-            refusable: BTreeSet::new(),
-            called_cancels: BTreeSet::new(),
+            remarks: Default::default(),
             spot_checks: SpotChecks::new(secret),
             repeats: Repeats::default(),
             words: Default::default(),

@@ -114,8 +114,3 @@ impl<K: Hash + Eq> Usage<K> {
         self.total / self.used.len().max(1) as u64
     }
 }
-
-/// Whether `input` is among those that load refuses last. A seal hides what it holds.
-pub fn is_protective(input: &Input) -> bool {
-    matches!(input, Input::Request { request, .. } if request.request.is_protective())
-}

@@ -106,7 +106,7 @@ impl Broker {
         for id in ids.iter().filter(|_| urgent) {
             cx.sampler.brokered(now, id, Point::Received);
         }
-        shared.admission.refusable.extend(ids.first().filter(|_| is_refusable));
+        shared.admission.remarks.allow_refusal(ids.first().copied().filter(|_| is_refusable));
         let to = (group, ids.first());
         if is_stale {
             self.send_as(cx, shared, to, (input.clone(), urgent), input);

@@ -3,7 +3,6 @@
 use super::private::{REFUSALS, is_private};
 use super::requests::Outgoing;
 use super::{Broker, other_route, send_by};
-use crate::admission::quota::is_protective;
 use crate::context::Context;
 use crate::feeds::tombstones::Tombstones;
 use crate::outbox::Asker;
@@ -43,7 +42,7 @@ impl Broker {
         if let Some(input) = awaited.filter(|_| is_load) {
             self.room.held(now, (group, by), input);
         }
-        let tries = match is_load && !awaited.is_some_and(is_protective) {
+        let tries = match is_load && !awaited.is_some_and(|input| input.class().is_protective()) {
             true => 2,
             false if is_denial => REFUSALS,
             false => ROUTES as u8,

@@ -8,8 +8,7 @@ use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
 use crate::routing::table::RouteTable;
 use harbourline_flow::Due;
-use harbourline_replica::may_overtake;
-use harbourline_types::{ActionId, GroupId, Input, Micros, SEATS, Seat};
+use harbourline_types::{ActionId, Class, GroupId, Input, Micros, SEATS, Seat};
 use hashbrown::hash_map::Entry;
 use std::collections::VecDeque;
 
@@ -65,16 +64,6 @@ pub struct Requests {
     late: Vec<Option<Seat>>,
     openings: Vec<Openings>,
     due: Due,
-}
-
-/// Whether `input` travels sealed.
-pub fn is_taker(input: &Input) -> bool {
-    match input {
-        Input::Request { request, .. } => {
-            request.request.actions.iter().any(|(_, it)| it.only_takes())
-        }
-        other => other.is_sealed(),
-    }
 }
 
 impl Requests {
@@ -143,7 +132,8 @@ impl Requests {
         }
         let entry = entry.remove();
         // A member that has dropped a seal can still pass on the answer to its second copy.
-        let is_taker = is_taker(&entry.outgoing.0);
+        let class = entry.outgoing.0.class();
+        let is_taker = class.travels_sealed();
         let may_have_dropped = is_taker && entry.attempts > 1 && by == entry.first_route;
         if entry.attempts > 1 && by == entry.first_route && !is_taker {
             table.take_back(id.group, by);
@@ -154,7 +144,7 @@ impl Requests {
             *served = sent.max(*served);
         }
         let tells_speed = answer.is_timed(&entry.outgoing.0);
-        if tells_speed && !is_taker && !may_overtake(&entry.outgoing.0) {
+        if tells_speed && !is_taker && class != Class::Cancel {
             self.openings[id.group.index()].plain_wait = now - sent;
         }
         // A broker cannot tell which orders will fill, so it allows each the time of a fill.
@@ -196,7 +186,9 @@ impl Requests {
 
     /// Whether that input is a taker, and this is not its first copy.
     pub fn is_lost_seal(&self, id: &ActionId) -> bool {
-        self.outstanding.get(id).is_some_and(|it| it.attempts > 1 && is_taker(&it.outgoing.0))
+        self.outstanding
+            .get(id)
+            .is_some_and(|it| it.attempts > 1 && it.outgoing.0.class().travels_sealed())
     }
 
     /// The route by which that input last went.
@@ -235,7 +227,7 @@ impl Requests {
                     break;
                 }
                 // A member may drop only seals, so only other takers' answers vouch for a taker's.
-                let is_vouched = !is_taker(&self.outstanding[&front].outgoing.0)
+                let is_vouched = !self.outstanding[&front].outgoing.0.class().travels_sealed()
                     || self.takers_served[group.index()][by.index()] > sent;
                 if is_vouched && routing.table.has_answered_later(group, by, sent) {
                     // The route works, and this one is only slow.

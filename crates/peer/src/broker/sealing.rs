@@ -6,7 +6,7 @@ use crate::outbox::links::Priority;
 use crate::routing::pairing::{ROUTES, next_hop, route_after, usual_counterparts, usual_seat};
 use crate::wire::PeerMessage;
 use harbourline_seal::Sealer;
-use harbourline_types::{Action, GroupId, Input, Micros, NetworkId, Rules, SignedLocks};
+use harbourline_types::{Class, GroupId, Input, Micros, NetworkId, Rules, SignedLocks};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -109,11 +109,10 @@ impl Seals {
         let Input::Request { request: signed, broker } = &outgoing.0 else {
             return Some(outgoing.0.clone());
         };
-        let (broker, actions) =
-            (*broker, || signed.request.actions.iter().map(|(_, action)| action));
+        let broker = *broker;
         let is_too_new = self.wants(signed.request.group, Rules::NEWEST)
             && signed.request.first_rules() == Rules::NEWEST;
-        if !is_too_new && !actions().any(Action::only_takes) {
+        if !is_too_new && signed.request.class() != Class::Taker {
             return Some(outgoing.0.clone());
         }
         let group = signed.request.group;
@@ -151,7 +150,7 @@ fn a_new_kind_of_request_never_goes_plain_to_a_group_that_may_be_too_old_for_it(
     let mut peer = crate::Peer::open(setup, recovered, now).unwrap();
     let goes_plain = [None, Some(harbourline_types::Extra::Quote)].map(|extra| {
         let mut request = Request::new(trader.public(), GroupId(1), 1, Vec::new());
-        request.push(0, Action::CancelAll { market: None }, extra);
+        request.push(0, harbourline_types::Action::CancelAll { market: None }, extra);
         let input = Input::Request { request: request.sign(&network, &trader).into(), broker: id };
         matches!(peer.broker.seals.seal(&(input, true)), Some(Input::Request { .. }))
     });

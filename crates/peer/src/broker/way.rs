@@ -1,11 +1,9 @@
 //! A broker's way to one group: what is under way within the windows, and what waits for room.
 
-use super::requests::is_taker;
 use super::window::Window;
-use crate::admission::quota::is_protective;
 use harbourline_flow::Line;
 use harbourline_types::io::SessionId;
-use harbourline_types::{Input, Micros, Reason, SEATS, Seat};
+use harbourline_types::{Class, Input, Micros, Reason, SEATS, Seat};
 
 /// The longest wait for room. It outlasts a failover, and leaves time to be told within 2 s.
 const LONGEST_WAIT: Micros = 1_800_000;
@@ -70,11 +68,11 @@ impl Lane {
     }
 
     pub fn of(input: &Input) -> Lane {
-        match input {
-            Input::Request { .. } if is_protective(input) => Lane::Cancels,
-            _ if is_taker(input) => Lane::Takers,
-            Input::Request { .. } => Lane::Orders,
-            _ => Lane::Questions,
+        match input.class() {
+            Class::Cancel | Class::Safeguard => Lane::Cancels,
+            Class::Taker | Class::Sealed => Lane::Takers,
+            Class::Passive | Class::Limit => Lane::Orders,
+            Class::Question | Class::Internal => Lane::Questions,
         }
     }
 }

@@ -1,10 +1,9 @@
 //! How this member's disk is doing, and which members are short of space (K6).
 
-use crate::admission::quota::is_protective;
 use crate::history::repair::Repair;
 use crate::wire::DiskReport;
 use harbourline_types::io::Space;
-use harbourline_types::{Input, Micros, SEATS, Seat};
+use harbourline_types::{Micros, SEATS, Seat};
 use std::collections::VecDeque;
 
 /// A sync that takes this long is more than a group waits for a slot holder.
@@ -113,11 +112,6 @@ impl DiskHealth {
         self.reports.iter().any(|report| report.is_short)
             && Seat::ALL.into_iter().filter(at_risk).count() >= 2
     }
-}
-
-/// Whether `input` starts something new. What ends an order, a key or a fill does not.
-pub fn starts_business(input: &Input) -> bool {
-    matches!(input, Input::Request { .. } | Input::Sealed { .. }) && !is_protective(input)
 }
 
 #[cfg(test)]

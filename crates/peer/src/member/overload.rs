@@ -1,10 +1,10 @@
 //! Who gives way when a member's queue stands though it has asked for less. That takes a peer that does not
 //! listen, or so many brokers that their narrowest windows are too much.
 
-use crate::admission::quota::{Usage, is_protective, weight};
+use crate::admission::quota::{Usage, weight};
 use crate::outbox::Asker;
 use harbourline_replica::Kind;
-use harbourline_types::{Account, Input, Micros, Millis};
+use harbourline_types::{Account, Class, Input, Micros, Millis};
 
 /// The least pressure, in percent, at which anything is turned away.
 const FIRST_TO_GIVE_WAY: u64 = 25;
@@ -23,9 +23,9 @@ const ORDERS_COUNT_UP_TO: u64 = 250;
 
 /// The kind by whose wait `input` is judged. A stop keeps its place among orders, but is refused as late as a cancel.
 pub fn kind_of(input: &Input) -> Kind {
-    match input {
-        _ if is_protective(input) => Kind::Cancel,
-        Input::Sealed { .. } => Kind::Sealed,
+    match input.class() {
+        Class::Cancel | Class::Safeguard => Kind::Cancel,
+        Class::Sealed => Kind::Sealed,
         _ => Kind::Plain,
     }
 }
@@ -106,7 +106,7 @@ impl Overload {
         let heavy = used > 2 * self.usage.mean();
         let is_paid_for = input.is_sealed()
             || matches!(input, Input::Request { request, .. } if has_funds(&request.request.owner));
-        let limit = match (is_paid_for, is_protective(input), heavy) {
+        let limit = match (is_paid_for, input.class().is_protective(), heavy) {
             (false, ..) if heavy || 2 * used > self.usage.total() => FIRST_TO_GIVE_WAY,
             (false, ..) | (true, false, true) => 100,
             (true, true, true) if 2 * used > self.usage.total() => 140,

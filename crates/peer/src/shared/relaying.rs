@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::outbox::Asker;
 use crate::outbox::links::Priority;
 use crate::wire::PeerMessage;
-use harbourline_types::{ActionId, Input, PeerId, Reason};
+use harbourline_types::{ActionId, Class, Input, PeerId, Reason};
 
 /// The orders of a trader that sends more than this in a second are taken for quotes, unless they
 /// can only take.
@@ -29,17 +29,14 @@ impl Shared {
         if used > cx.tuning.limits.trader_rate && matches!(from, Asker::Client(_)) {
             return Err(Reason::RateLimited);
         }
-        Ok(used < QUOTER_RATE
-            || request.request.actions.iter().any(|(_, action)| action.only_takes()))
+        Ok(used < QUOTER_RATE || input.class() == Class::Taker)
     }
 
     pub fn forward(&mut self, cx: &mut Context, to: PeerId, input: Input, urgent: bool) {
         if !self.admission.may_send(cx, to, &input) {
             return self.withhold(cx, to, ids(&input));
         }
-        let refusable = &mut self.admission.refusable;
-        let is_refusable =
-            !refusable.is_empty() && ids(&input).first().is_some_and(|id| refusable.remove(id));
+        let is_refusable = self.admission.remarks.take_refusable(&input);
         let message =
             if is_refusable { PeerMessage::Claim(input) } else { PeerMessage::Input(input) };
         let hurried = if cx.is_mate(to) { Priority::Now } else { Priority::Soon };

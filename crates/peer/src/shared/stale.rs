@@ -32,7 +32,7 @@ impl Shared {
     ) -> bool {
         if let Input::Sealed { seal, .. } = input {
             let first = seal.seal.ids[0];
-            self.admission.refusable.insert(first);
+            self.admission.remarks.allow_refusal(Some(first));
             if first.group == cx.group() {
                 self.sealed_claims
                     .with_room(|claims| claims.len() >= SEALED_CLAIMS)
@@ -41,7 +41,8 @@ impl Shared {
         }
         let Input::Request { request, .. } = input else { return false };
         let Some(proofs) = self.prove_stale(cx, verifier, &request.request) else {
-            self.admission.refusable.extend(request.request.identified().map(|(id, _)| id).next());
+            let first = request.request.identified().map(|(id, _)| id).next();
+            self.admission.remarks.allow_refusal(first);
             return false;
         };
         // A small sweep can call for hundreds of extracts.

@@ -58,7 +58,7 @@ pub use lookahead::Sealed;
 pub use pacing::{Demand, Pacing};
 pub use position::Position;
 pub use propose::Draft;
-pub use queue::{Batch, may_overtake};
+pub use queue::Batch;
 pub use signing::Disk;
 pub use valve::Kind;
 

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use harbourline_types::{Action, Input, Micros, codec};
+use harbourline_types::{Class, Input, Micros, codec};
 
 use super::valve::{Kind, Valve};
 use crate::block::{MAX_INPUTS, MAX_PAYLOAD, MAX_SEALS};
@@ -30,15 +30,6 @@ fn work_of(input: &Input) -> usize {
     if let Input::Request { request, .. } = input { 2 + request.request.actions.len() } else { 0 }
 }
 
-/// Whether `input` may pass its owner's earlier orders. A cancel that does so bars its order (O5),
-/// but a cancel-all would leave them to rest.
-pub fn may_overtake(input: &Input) -> bool {
-    let Input::Request { request, .. } = input else { return false };
-    request.request.actions.iter().all(|(_, it)| {
-        matches!(it, Action::Cancel { .. } | Action::CancelNamed { .. }) || it.is_bar()
-    })
-}
-
 /// The lane of streams and members' own word, after one for each [`Kind`] of new work. A fill has waited its
 /// turn once, and holds others' funds until it ends.
 const BEGUN: usize = Kind::ALL.len();
@@ -49,11 +40,13 @@ fn hold_of(lane: usize) -> Micros {
 }
 
 fn lane_of(input: &Input) -> usize {
-    match input {
-        _ if may_overtake(input) => Kind::Cancel as usize,
-        Input::Sealed { .. } => Kind::Sealed as usize,
-        Input::Request { .. } | Input::Read(_) | Input::Match(_) => Kind::Plain as usize,
-        _ => BEGUN,
+    match input.class() {
+        Class::Cancel => Kind::Cancel as usize,
+        Class::Sealed => Kind::Sealed as usize,
+        Class::Safeguard | Class::Passive | Class::Limit | Class::Taker | Class::Question => {
+            Kind::Plain as usize
+        }
+        Class::Internal => BEGUN,
     }
 }
 

@@ -1,6 +1,6 @@
 use super::*;
 use harbourline_types::{
-    ActionId, Digest, GroupId, PeerId, Query, Read, Record, Request, Tag, fixture,
+    Action, ActionId, Digest, GroupId, PeerId, Query, Read, Record, Request, Tag, fixture,
 };
 
 const MS: Micros = 1_000;
@@ -84,9 +84,10 @@ fn cancels_pass_a_backlog_in_their_own_order_and_cannot_shut_it_out() {
 #[test]
 fn a_cancel_all_keeps_its_place_behind_its_owners_orders() {
     let all = Action::CancelAll { market: None };
-    assert!(may_overtake(&request(&[cancel_of(0), cancel_of(1)])));
-    assert!(!may_overtake(&request(std::slice::from_ref(&all))));
-    assert!(!may_overtake(&request(&[cancel_of(0), all])));
+    let may_overtake = |input| lane_of(&input) == Kind::Cancel as usize;
+    assert!(may_overtake(request(&[cancel_of(0), cancel_of(1)])));
+    assert!(!may_overtake(request(std::slice::from_ref(&all))));
+    assert!(!may_overtake(request(&[cancel_of(0), all])));
 }
 
 #[test]
