@@ -307,6 +307,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 373 [Who sends again, and a refusal that is certain](373-who-sends-again.md)
 - 410 [Barring every order that is turned away](410-barring-every-order.md)
 - 1420 [A bar that asks about its client id](1420-a-bar-that-asks.md)
+- 1421 [One class for an input](1421-one-class-for-an-input.md)
 - 680 [What is left of an overload](680-what-is-left-of-an-overload.md)
 - 860 [Fewer repeats on starved hosts](860-fewer-repeats-on-starved-hosts.md)
 - 1250 [Streams waited behind new orders](1250-room-for-streams.md)
