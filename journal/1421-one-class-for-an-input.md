@@ -15,4 +15,4 @@ The two side sets for what a sender says of an input are now `Remarks`, whose he
 
 ## Check
 
-It must change nothing. Twelve seeds of the simulator printed the same plans, answers and records before and after.
+It must change nothing. Twelve seeds of the simulator printed the same plans, answers and records before and after, and two of its surges gave the same figures.
