@@ -195,6 +195,15 @@ fn a_failover_on_long_links_is_not_taken_for_overload() {
     assert_eq!(takers.iter().filter(|taker| taker.turned_away).count(), 0);
 }
 
+/// See journal/bugs/step-in-latency-is-taken-for-load.md.
+#[test]
+#[should_panic(expected = "distance is taken for load")]
+fn known_issue_a_step_in_a_groups_distances_has_orders_refused() {
+    let farther = vec![Fault::Slow(members(GroupId(0)), 50 * MILLISECOND)];
+    let takers = trade(MILLISECOND, farther, 4 * SECOND, 0, MILLISECOND);
+    assert!(!takers.iter().any(|taker| taker.turned_away), "distance is taken for load");
+}
+
 /// A simulated failover is quicker than a real one, so two members stop for as long as that takes.
 #[test]
 fn a_stall_as_long_as_a_failover_between_sites_is_not_taken_for_overload() {

@@ -44,6 +44,8 @@ enum Waiter {
 
 #[derive(Default)]
 pub struct Room {
+    /// The round trip within the broker's own group, without its queueing.
+    pub distance: Micros,
     ways: Map<GroupId, Way<Waiter>>,
     /// The groups whose ways are not at rest.
     restless: BTreeSet<GroupId>,
@@ -167,6 +169,7 @@ impl Broker {
     ) {
         let (now, room) = (cx.now.monotonic, &mut self.room);
         let way = room.ways.entry(group).or_default();
+        way.set_distance(room.distance);
         if way.is_open(now, lane) {
             way.occupy(now, lane, weight);
             return self.admit(cx, shared, whose, waiter);

@@ -111,6 +111,10 @@ impl<T> Way<T> {
         self.lanes[lane as usize].0.has_room(now)
     }
 
+    pub fn set_distance(&mut self, distance: Micros) {
+        self.lanes.iter_mut().for_each(|(window, _)| window.distance = distance);
+    }
+
     /// Whether one more input may go at once.
     pub fn is_open(&self, now: Micros, lane: Lane) -> bool {
         self.lanes[lane as usize].1.is_empty() && self.has_room(now, lane)

@@ -12,12 +12,13 @@ const EARNED_FOR: f64 = 1_000_000.0;
 const MEMORY: f64 = 4_000_000.0;
 /// A silence counts for no longer than this, so most of a window outlasts a cut.
 const LONGEST_GAP: Micros = 1_000_000;
-/// In actions: what may go beyond that, and beyond half as much again as the last time, while answers are prompt.
-const BURST: u64 = 12;
-/// They are prompt within twice the quickest of late, and this long. Before any answer, the second stands for that.
+/// While answers are prompt, what is given may go, and half as much again as the last time. A burst thus takes
+/// several round trips, so where those take the first of these, the second may go at once, in actions.
+const FAR_BURST: (Micros, u64) = (20_000, 64);
+/// Answers are prompt within twice the quickest of late, and this long. Before any answer, the second stands for that.
 const PROMPT: (Micros, Micros) = (50_000, 400_000);
 /// An input that is held back narrows a window by this share of itself, down to the second.
-const CUT: f64 = 0.15;
+const CUT: f64 = 0.2;
 const NARROWEST: f64 = 2.0;
 /// An answer moves a narrowed window by up to these shares of itself, as it is late or early.
 const STEP: (f64, f64) = (0.5, 0.2);
@@ -50,6 +51,8 @@ struct Narrowing {
 pub struct Window {
     /// Whether its line is refusing orders. A lull in an overload must not let bursts in.
     pub is_refusing: bool,
+    /// The round trip within the broker's own group, without its queueing.
+    pub distance: Micros,
     /// What needs no earning.
     given: u64,
     /// While it is narrowed, answers may take this long beyond twice the quickest.
@@ -79,9 +82,10 @@ impl Window {
             return self.earned;
         }
         let oldest = self.sent.front().map_or(0, |first| now - first.at);
-        let is_prompt =
-            oldest.max(self.last_wait) < 2 * self.quickest.unwrap_or(PROMPT.1) + PROMPT.0;
-        let burst = if is_prompt && !self.is_refusing { BURST + self.carried * 3 / 2 } else { 0 };
+        let quickest = self.quickest.unwrap_or(PROMPT.1);
+        let is_prompt = oldest.max(self.last_wait) < 2 * quickest + PROMPT.0 && !self.is_refusing;
+        let first = if self.distance >= FAR_BURST.0 { FAR_BURST.1 } else { self.given };
+        let burst = if is_prompt { first + self.carried * 3 / 2 } else { 0 };
         (self.given as f64 + self.earned).max(burst as f64)
     }
 

@@ -38,7 +38,7 @@ pub struct Overload {
     queued_since: Option<Micros>,
     /// By kind, until when senders are asked for less.
     asks_until: [Micros; Kind::ALL.len()],
-    /// The first and the last time of a spell in which they were.
+    /// When the queue began that has led to a spell of that, and when it was last too long.
     asking: Option<(Micros, Micros)>,
 }
 
@@ -48,7 +48,7 @@ impl Overload {
     pub fn is_saturated(&mut self, now: Micros, wait: Micros, limit_ms: Millis) -> bool {
         self.queued_since = (wait / 250 > limit_ms).then(|| self.queued_since.unwrap_or(now));
         let has_long_asked = self.asking.is_some_and(|(first, last)| {
-            now < last + ASKS_FOR && (last - first) / 1000 / STANDS_AFTER >= limit_ms
+            now < last + ASKS_FOR && (last + ASKS_FOR - first) / 1000 / STANDS_AFTER >= limit_ms
         });
         self.stands(now, limit_ms) || has_long_asked
     }
@@ -59,7 +59,8 @@ impl Overload {
         if is_late {
             *until = now + ASKS_FOR + 1;
             let spell = self.asking.filter(|(_, last)| now < last + LONGEST_LULL);
-            self.asking = Some((spell.map_or(now, |(first, _)| first), now));
+            let first = spell.map(|(first, _)| first).or(self.queued_since);
+            self.asking = Some((first.unwrap_or(now), now));
         }
         now < *until
     }

@@ -19,6 +19,14 @@ const ROUND_TRIPS_IN_AN_ANSWER: u64 = 2;
 /// Replies say nothing of the present once none has come for this long.
 const STALE: Micros = 1_000_000;
 
+/// Between sites the hops are long anyway, so busy machines save packets and commits at little cost. From the
+/// first of these queueing delays to the second, their waits grow by the percentages below (journal 1411).
+const STRAIN: (Micros, Micros) = (5_000, 12_000);
+const BUSY_BEAT_GROWS: u64 = 67;
+const MOST_BEAT_GROWS: u64 = 50;
+const HUB_WAVE_GROWS: u64 = 100;
+const LAZY_GAP_GROWS: u64 = 100;
+
 /// A sweep brings each of its groups about this many times the extracts of another fill.
 const SWEEP_WEIGHT: u64 = 3;
 
@@ -28,6 +36,8 @@ pub struct Load {
     /// The part of the round trip within the group that is spent in queues, and the rest.
     pub queueing: Micros,
     pub distance: Micros,
+    /// Whether the group's members are at different sites.
+    pub is_spread: bool,
     /// How many claims and grants have had a reply, and the median time until that was certified here.
     pub replies: (u64, Micros),
 }
@@ -50,6 +60,9 @@ impl Recent {
 }
 
 pub struct Batching {
+    given: BatchTuning,
+    /// The smoothed strain in percent, and what that makes of the given tuning.
+    strain: u64,
     tuning: BatchTuning,
     interval: Micros,
     /// How many adjustments in a row have found it far too short, and when the last was.
@@ -71,6 +84,8 @@ impl Batching {
     pub fn new(tuning: BatchTuning) -> Batching {
         Batching {
             interval: tuning.least_beat_us,
+            given: tuning,
+            strain: 0,
             tuning,
             too_short: 0,
             adjusted: 0,
@@ -130,12 +145,29 @@ impl Batching {
         reply_time.saturating_sub(own + ROUND_TRIPS_IN_AN_ANSWER * load.distance)
     }
 
+    fn follow_strain(&mut self, Load { queueing, is_spread, .. }: Load) {
+        let (from, to) = STRAIN;
+        let strain =
+            if is_spread { (queueing.clamp(from, to) - from) * 100 / (to - from) } else { 0 };
+        // It is rounded toward that, so it gets there.
+        self.strain = (self.strain * 3 + strain + if strain > self.strain { 3 } else { 0 }) / 4;
+        let grown = |value: u64, most: u64| value + value * most * self.strain / 10_000;
+        self.tuning = BatchTuning {
+            busy_beat_us: grown(self.given.busy_beat_us, BUSY_BEAT_GROWS),
+            most_beat_us: grown(self.given.most_beat_us, MOST_BEAT_GROWS),
+            hub_wave_percent: grown(self.given.hub_wave_percent, HUB_WAVE_GROWS),
+            lazy_gap_percent: grown(self.given.lazy_gap_percent, LAZY_GAP_GROWS),
+            ..self.given
+        };
+    }
+
     /// Moves the interval toward what the load calls for; false if it is too soon.
     pub fn adjust(&mut self, now: Micros, load: Load, stages: &Stages) -> bool {
         let elapsed = now - self.adjusted;
         if elapsed < ADJUST_EVERY {
             return false;
         }
+        self.follow_strain(load);
         let BatchTuning { least_beat_us, busy_beat_us, most_beat_us, gain, .. } = self.tuning;
         let congestion = load.queueing.saturating_sub(CONGESTED) * self.tuning.congestion_gain;
         let partners = self.partners_time(now, load, stages);
@@ -215,6 +247,24 @@ mod tests {
         assert_eq!(settled(tuning, far, 140_000, 1), 6);
         assert_eq!(settled(tuning, |turn| replies_after(90_000)(turn.min(50)), 0, 1), 6);
         assert_eq!(settled(tuning, replies_after(90_000), 0, 100), 6);
+    }
+
+    #[test]
+    fn only_a_spread_group_that_queues_has_longer_waits_and_they_end_with_the_queues() {
+        let waits = |is_spread, delays: &[Micros]| {
+            let mut batching = Batching::new(BatchTuning::default());
+            let delays = delays.iter().flat_map(|delay| std::iter::repeat_n(*delay, 100));
+            for (turn, queueing) in (1..).zip(delays) {
+                (0..100).for_each(|_| batching.count_extract());
+                let load = Load { queueing, is_spread, ..Load::default() };
+                batching.adjust(turn * ADJUST_EVERY, load, &Stages::default());
+            }
+            let wave_gap = batching.pacing(Pacing::default()).wave_gap;
+            [batching.interval(), wave_gap, batching.link_rest()].map(|it| (it + 500) / 1000)
+        };
+        assert_eq!(waits(false, &[90_000]), [80, 21, 80]);
+        assert_eq!(waits(true, &[90_000]), [120, 70, 240]);
+        assert_eq!(waits(true, &[90_000, 4_000]), waits(false, &[4_000]));
     }
 
     #[test]

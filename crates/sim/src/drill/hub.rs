@@ -127,7 +127,7 @@ fn through(times: u64, speed: u64) -> Figures {
     });
     let [during, after] = [TROUBLE, RECOVERED].map(|span| Figures::of(&world, span));
     println!("{during:?}\n{after:?}");
-    assert!(5 * during.failed < during.filled, "{during:?}");
+    assert!(5 * during.failed < during.filled && during.refused_cancels == 0, "{during:?}");
     assert!(after.turned_away + after.failed == 0 && after.wait < 1_200, "{after:?}");
     during
 }
@@ -144,5 +144,4 @@ fn three_times_the_load_fails_few_takers_that_are_let_in_and_is_over_three_secon
 fn a_hub_at_half_its_speed_sheds_quotes_and_fills_nearly_all_takers() {
     let during = through(1, SPEED / 2);
     assert!(5 * during.turned_away < during.filled && during.wait < 4_000, "{during:?}");
-    assert_eq!(during.refused_cancels, 0);
 }

@@ -107,8 +107,10 @@ impl Model {
     fn offer(&mut self, session: SessionId, count: usize) {
         let (first, brokers) = ((self.now / MS) as usize * count, self.brokers.len());
         for number in first..first + count {
-            let line = self.brokers[number % brokers].line(Lane::Orders);
-            line.push(self.now, session, (1, session == 1), ());
+            let way = &mut self.brokers[number % brokers];
+            // An answer takes several of a group's round trips.
+            way.set_distance(self.trip / 4);
+            way.line(Lane::Orders).push(self.now, session, (1, session == 1), ());
         }
     }
 
@@ -222,7 +224,7 @@ fn an_idle_group_that_is_far_away_has_room_for_heavy_reads() {
 #[test]
 fn one_routes_word_sends_inputs_another_way_and_only_a_seconds_narrows_the_window() {
     let mut way = Way::<()>::default();
-    way.occupy(0, Lane::Orders, 10);
+    way.occupy(0, Lane::Orders, 5);
     (0..10).for_each(|_| way.held(MS, Seat(0), Lane::Orders, 1));
     assert!(way.is_open(MS, Lane::Orders) && way.doubts(MS, Seat(0)) && !way.doubts(MS, Seat(1)));
     assert!(!way.doubts(MS + DOUBT_LASTS, Seat(0)));
@@ -236,4 +238,15 @@ fn a_takers_answer_frees_no_room_of_the_quotes_that_it_has_passed() {
     let mut way = full();
     way.answered((2 * MS, 20 * MS), Lane::Takers);
     assert!(!way.is_open(20 * MS, Lane::Orders));
+}
+
+#[test]
+fn a_burst_of_500_at_a_quiet_broker_is_let_in_whole_near_or_far() {
+    for trip in [5 * MS, 50 * MS, 170 * MS, 400 * MS] {
+        let mut model = Model { trip, brokers: vec![Way::default()], ..Model::default() };
+        model.run(1, 1, 100);
+        model.run(5_000, 0, 100);
+        model.run(1, 500, 100);
+        assert_eq!((model.run(3_000, 0, 100).0, model.refused), (500, 0), "{trip}");
+    }
 }
