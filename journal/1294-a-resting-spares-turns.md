@@ -23,3 +23,5 @@ The longest wait after a surge, in ms, with no condition on the last answer. The
 2 KiB was best, but it failed both tests of fills at three times the best rate, and `censors_do_not_slow_an_appeal`. The condition on the last answer mended that drill. With it, 1 byte and 2, 4 and 8 KiB each still failed a test of fills, whose worst of three runs lies near its limit. Whether short turns cost fills or only reshuffle those runs is not known.
 
 **So 16 KiB was picked because the tests pass with it, and the tail is not gone:** without the condition it was over 500 ms at 2 of 12 other rates. These tests can fail again on an unrelated change. A cure may be for a spare that is behind to send its clients elsewhere. The effect on real machines was not measured.
+
+With [the valve](1251-a-valve.md#tests-that-it-touched) the tests of fills pass at 2 KiB too, so that is now the limit.

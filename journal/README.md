@@ -312,6 +312,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 860 [Fewer repeats on starved hosts](860-fewer-repeats-on-starved-hosts.md)
 - 1250 [Streams waited behind new orders](1250-room-for-streams.md)
 - 1251 [A valve](1251-a-valve.md)
+- 1411 [Longer beats under strain](1411-longer-beats-under-strain.md)
 
 ## Processor time and memory
 
