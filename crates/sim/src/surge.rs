@@ -237,11 +237,13 @@ fn assert_short_waits_after_three_times(speed: u64) {
     assert!(over.undone_after == 0 && over.longest_after_ms < 500, "{over:?}");
 }
 
-/// Each waits for an exchange with the other group (D10).
+/// Each waits for an exchange with the other group (D10). Neighbouring rates differ, so the worst of three counts.
 #[test]
 #[should_panic(expected = "cancels are slow")]
 fn known_issue_at_half_as_much_again_the_slowest_cancels_take_over_a_second() {
-    let over = run(3 * CARRIED_RATE / 2, 2 * SECOND);
+    let rate = 3 * CARRIED_RATE / 2;
+    let runs = [rate - 20, rate, rate + 20].into_par_iter().map(|rate| run(rate, 2 * SECOND));
+    let over = runs.max_by_key(|run| run.cancel_p99_ms).expect("there are three");
     assert!(over.cancel_p99_ms < 1_000, "cancels are slow: {over:?}");
 }
 
