@@ -48,6 +48,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1220 [The one book's gate, its upgrade, and the old bugs of priority](1220-the-one-books-gate.md)
 - 1400 [Waiting for a holder](1400-waiting-for-a-holder.md)
 - 1401 [An overload in the ledger's own rig](1401-an-overload-in-the-ledger.md)
+- 1402 [The book's last gate](1402-the-books-last-gate.md)
 - 730 [Who may end an own offer](730-who-may-end-an-own-offer.md)
 
 ## Orders, edits, cancels and switches
