@@ -103,3 +103,14 @@ fn a_closed_valve_holds_no_stream_and_nothing_for_long() {
     pop(&mut queue, LONGEST_HOLD);
     assert!(queue.is_empty());
 }
+
+#[test]
+fn a_cancel_is_in_the_next_block_though_the_valve_holds_what_came_before_it() {
+    let cancel = request(&[cancel_of(0)]);
+    let mut queue = queue_of(1_000, (0..200).map(read).chain([cancel.clone()]));
+    queue.judge((0, MS), true, 0);
+    queue.judge((0, 400 * MS), true, 0);
+    queue.valve.adjust(400 * MS, 300 * MS, 100 * MS);
+    let first = pop(&mut queue, 400 * MS);
+    assert!(first.len() < 10 && first.contains(&cancel), "{}", first.len());
+}
