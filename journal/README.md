@@ -478,6 +478,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1101 [A second reading of the cutover](1101-a-second-reading-of-the-cutover.md)
 - 1351 [Three arguments that no fix exists](1351-three-arguments-that-no-fix-exists.md)
 - 1353 [A second reading of changed checks](1353-a-second-reading-of-changed-checks.md)
+- 1450 [The earlier testers' scripts, on format 7](1450-the-earlier-testers-scripts.md)
 
 ## The manual
 
