@@ -269,6 +269,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 64 [Changing the ledger's rules under old logs](64-changing-the-ledgers-rules.md) *(superseded by [216](216-one-set-of-rules.md))*
 - 121 [Rules with versions](121-rules-with-versions.md) *(superseded by [216](216-one-set-of-rules.md))*
 - 150 [Freezing the old rules](150-freezing-the-old-rules.md) *(superseded by [216](216-one-set-of-rules.md))*
+- 1471 [Release 0.7.0, installed as a user would](1471-the-release-as-installed.md)
 
 ## Routes, links and failing over
 
@@ -478,6 +479,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1101 [A second reading of the cutover](1101-a-second-reading-of-the-cutover.md)
 - 1351 [Three arguments that no fix exists](1351-three-arguments-that-no-fix-exists.md)
 - 1353 [A second reading of changed checks](1353-a-second-reading-of-changed-checks.md)
+- 1470 [A second reading of the last changes to format 7](1470-a-second-reading-of-the-last-changes.md)
 - 1450 [The earlier testers' scripts, on format 7](1450-the-earlier-testers-scripts.md)
 
 ## The manual
