@@ -76,4 +76,5 @@ In one room, at three times the best rate, cancels' p99 is about 1.3 s, against 
 - Nothing holds back the takers that come to a hub through many quiet groups, except their brokers' windows.
 - Takers that are signed elsewhere, over HTTP or FIX, ask for a quote's room, and so give way with quotes.
 - `close_to_capacity_*` still fail. Those processors are full with no fault, so no valve can make up for a stall there without refusing.
+- A tester's surge in one market between sites, on three cores, had 27 and 4 of about 6,000 takers refused as the calm load began, and 38% and 26% unserved in the 5 s after the surge. With no valve there were none of either. That was not traced.
 - A refusal takes up to 1.9 s.

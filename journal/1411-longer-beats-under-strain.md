@@ -21,4 +21,14 @@ Each is one run. Longer beats won each of eight pairs, on two sets of machines. 
 
 So a strained group's median pays up to about 80 ms. With 15 ms, the worst of three surges filled 64% of the best at format 6's speed, and with 10 or 12 ms 74% or more. 12 is the one that passes both, and the first has a margin of only 2%. Those surges count as spread, since their seed says so of every group.
 
-**The ramp had not run on real machines when this was written.** The table above is of fixed settings.
+**The ramp alone lost most of the gain.** At the peak on 40 machines it had 1,688 / 8,536 with 39% of takers refused, and 1,104 / 5,710 with 17%. The fixed settings had 1,186 / 5,546 with 8%, and 1,083 / 2,122 with 0.15%. Most groups have little queueing of their own, and their frames load the hub. The two builds also differed in the broker's burst, which was not separated.
+
+So in a group with a round trip of 20 ms or more, two of the four are always grown:
+
+| Always grown | That drill's medians, ms | `at_uneven_distances…` |
+|---|---|---|
+| All four | 582, 612, 570 | Fails, by 5 ms |
+| All but the hub's waves | 557, 630, 556 | Passes |
+| **The longest beat and the lazy gap** | Under 600 | Passes |
+
+That form had not run on real machines when this was written.

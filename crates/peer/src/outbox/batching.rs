@@ -26,6 +26,9 @@ const BUSY_BEAT_GROWS: u64 = 67;
 const MOST_BEAT_GROWS: u64 = 50;
 const HUB_WAVE_GROWS: u64 = 100;
 const LAZY_GAP_GROWS: u64 = 100;
+/// From this round trip on, the longest beat and the lazy gap are always grown. It is the frames of quiet groups
+/// that load a hub.
+const FAR: Micros = 20_000;
 
 /// A sweep brings each of its groups about this many times the extracts of another fill.
 const SWEEP_WEIGHT: u64 = 3;
@@ -145,18 +148,19 @@ impl Batching {
         reply_time.saturating_sub(own + ROUND_TRIPS_IN_AN_ANSWER * load.distance)
     }
 
-    fn follow_strain(&mut self, Load { queueing, is_spread, .. }: Load) {
+    fn follow_strain(&mut self, Load { queueing, distance, is_spread, .. }: Load) {
         let (from, to) = STRAIN;
         let strain =
             if is_spread { (queueing.clamp(from, to) - from) * 100 / (to - from) } else { 0 };
         // It is rounded toward that, so it gets there.
         self.strain = (self.strain * 3 + strain + if strain > self.strain { 3 } else { 0 }) / 4;
-        let grown = |value: u64, most: u64| value + value * most * self.strain / 10_000;
+        let grown = |value: u64, most: u64, percent: u64| value + value * most * percent / 10_000;
+        let for_others = if is_spread && distance >= FAR { 100 } else { self.strain };
         self.tuning = BatchTuning {
-            busy_beat_us: grown(self.given.busy_beat_us, BUSY_BEAT_GROWS),
-            most_beat_us: grown(self.given.most_beat_us, MOST_BEAT_GROWS),
-            hub_wave_percent: grown(self.given.hub_wave_percent, HUB_WAVE_GROWS),
-            lazy_gap_percent: grown(self.given.lazy_gap_percent, LAZY_GAP_GROWS),
+            busy_beat_us: grown(self.given.busy_beat_us, BUSY_BEAT_GROWS, self.strain),
+            most_beat_us: grown(self.given.most_beat_us, MOST_BEAT_GROWS, for_others),
+            hub_wave_percent: grown(self.given.hub_wave_percent, HUB_WAVE_GROWS, self.strain),
+            lazy_gap_percent: grown(self.given.lazy_gap_percent, LAZY_GAP_GROWS, for_others),
             ..self.given
         };
     }
@@ -265,6 +269,14 @@ mod tests {
         assert_eq!(waits(false, &[90_000]), [80, 21, 80]);
         assert_eq!(waits(true, &[90_000]), [120, 70, 240]);
         assert_eq!(waits(true, &[90_000, 4_000]), waits(false, &[4_000]));
+    }
+
+    #[test]
+    fn a_quiet_group_between_sites_rests_its_links_twice_as_long() {
+        let mut batching = Batching::new(BatchTuning::default());
+        let load = Load { distance: 80_000, is_spread: true, ..Load::default() };
+        batching.adjust(ADJUST_EVERY, load, &Stages::default());
+        assert_eq!((batching.interval(), batching.link_rest()), (6_000, 12_000));
     }
 
     #[test]
