@@ -8,4 +8,4 @@
 
 **Tried.** Counting queueing only as far as round trips also fall from one sample to the next. In the simulator a step of 50 ms at 1,000 takers a second then had 41 or 60 refused either way, and none with the valve held open. Steps of 100 and 150 ms had some refused even so, by the windows alone. A member's own processor time would tell the two apart, but the core does not see it.
 
-**Test.** `known_issue_a_step_in_a_groups_distances_has_orders_refused`.
+**Test.** `known_issue_a_step_in_a_groups_distances_has_orders_refused`, with a step of 100 ms. One of 50 no longer shows it, since a change of pacing that mended nothing.

@@ -199,7 +199,7 @@ fn a_failover_on_long_links_is_not_taken_for_overload() {
 #[test]
 #[should_panic(expected = "distance is taken for load")]
 fn known_issue_a_step_in_a_groups_distances_has_orders_refused() {
-    let farther = vec![Fault::Slow(members(GroupId(0)), 50 * MILLISECOND)];
+    let farther = vec![Fault::Slow(members(GroupId(0)), 100 * MILLISECOND)];
     let takers = trade(MILLISECOND, farther, 4 * SECOND, 0, MILLISECOND);
     assert!(!takers.iter().any(|taker| taker.turned_away), "distance is taken for load");
 }
