@@ -63,9 +63,11 @@ impl Stop {
 }
 
 /// Lets large batches of signatures and seals use the cores that the loop and the ledger leave.
+/// Of two cores the ledger leaves most of one, and the loop fills first (journal 1490).
 pub fn use_spare_cores() {
     const MOST: usize = 6;
-    harbourline_flow::crew::hire(cores().saturating_sub(2).min(MOST));
+    let spare = if cores() == 2 { 1 } else { cores().saturating_sub(2) };
+    harbourline_flow::crew::hire(spare.min(MOST));
 }
 
 pub fn cores() -> usize {
