@@ -2,7 +2,7 @@
 
 Independent testers left 271 scripts, each of which starts real peers and shows one bug. Most of those bugs were fixed long ago. Since then the matching, the format and the Python client have been replaced, so an old bug could have come back, and could hide among scripts whose set-up no longer works. Someone who wrote none of the program ran them again. The scripts are not in this repository.
 
-No script showed a loss or a wrong answer that is not already listed. [Two things got slower](#what-got-worse).
+No script showed a loss. One met [a wrong time](bugs/new-group-takes-one-groups-time.md) that was not listed, which only the second reader noticed. [Two things got slower](#what-got-worse).
 
 ## Counts
 
@@ -15,7 +15,7 @@ No script showed a loss or a wrong answer that is not already listed. [Two thing
 | Replaced by its successor | 0 | 1 |
 | Not run | 2 | 4 |
 
-Of the 260, 36 needed a port. Python's move [onto the Rust core](1330-python-on-the-core.md), which lies between the two commits, took 14 more. Nobody else has yet judged the ports, so "as strict" below is the porter's word.
+Of the 260, 36 needed a port. Python's move [onto the Rust core](1330-python-on-the-core.md), which lies between the two commits, took 14 more. [A second reader](#a-second-reading-of-the-ports) has judged the ports.
 
 The programs were of the dev profile, except that the `stress*` scripts and the oversize sweep ran optimised on `eb72b81e`. Up to ten scripts shared six cores of a busy machine, with their data in memory, each in its own network namespace. Most ran once on each commit. So a rare race can have been missed, and nothing here tests a slow disk. The older releases were built from their commits.
 
@@ -31,7 +31,7 @@ The programs were of the dev profile, except that the `stress*` scripts and the 
 
 Both keep the promise of 10 s. The valve is the likely cause, but that was not traced.
 
-**A lookup by client id waits for an attempt that its own cancel has barred.** CCXT's `create_order` times out because its request is lost, and a cancel by `clientOrderId` returns. `fetch_order` by that name then has no answer until the lost attempt can no longer be admitted, which took 13 s. With a shorter timeout it raises `ExchangeNotAvailable`. The old client said `OrderNotFound` at once. `holder` in `crates/calls/src/names.rs` waits for the client's attempts under that name. This was timed before `61c892ed`, and the port allows for it.
+**A lookup by client id waits for an attempt that its own cancel has barred.** CCXT's `create_order` times out because its request is lost, and a cancel by `clientOrderId` returns. `fetch_order` by that name then has no answer until the lost attempt can no longer be admitted, which took 13 s. With a shorter timeout it raises `ExchangeNotAvailable`. The old client said `OrderNotFound` at once. `holder` in `crates/calls/src/names.rs` waits for the client's attempts under that name. This was timed before `61c892ed`, and the port allows for it. It has since been [mended](bugs/lookup-waits-for-a-try-that-is-barred.md).
 
 ## Scripts that passed for nothing
 
@@ -108,3 +108,46 @@ Every counted check holds for five records of `eb72b81e`, with 48,000 actions an
 |---|---|
 | `record-check` | It had already lost its Python client before format 6's release. `record5-check` succeeded it, but checks no signatures. |
 | `stress-kb14-pause-refuses` | It needs seven cores. |
+
+## A second reading of the ports
+
+A reader who wrote none of them compared each changed script and shared file with its original, and read the last logs of thirteen. Nothing was run again.
+
+### Weakened
+
+| Script | What it no longer shows |
+|---|---|
+| `python-pass-ends-by-wrong-group` | **Its fault was made smaller after it had failed.** With 30 minutes it said twice that the healthy group's own time was wrong, which G5 does not allow. That is now [a known issue](bugs/new-group-takes-one-groups-time.md). With 8 minutes it still tests the date of a pass. |
+| `python-broker-error-becomes-yours` | Its proxy cannot carry a session. So the client meets a failed handshake, and never a bad reply to an order that has run. |
+| `clients5-ccxt-order-placed-after-its-cancel` | The look-up may fail for 20 s, which no rule allowed. Nothing may fill, as before. The wait has been mended, and the old form was not run again. |
+| `outside-python-pass-opens-whole-account` | It tries the passes of reads on another balance, and no longer on history. No control shows that the unchanged message is served. |
+| `python-one-denial-empties-history` | Candles are now a certified read, so one of its four calls meets no denial. |
+| `record5-check` | See below. |
+
+`record5-check` is looser in more ways than the three above:
+
+- It does not count a session's switch that fires late. In its place, no offer may be claimed 4.5 s after, unless there was a fault.
+- It does not count the price of a match between resting offers, nor an ioc that misses an offer beside a fault.
+- A bid need not be live when its claim is granted, and no time bounds that.
+- A reduction may cancel an order with one lot more left, and an offer must have stood 300 ms longer for an ioc to be owed it.
+- A fok may complete with nothing, if it ended an own offer.
+
+The first and the last have written rules, the price follows the keeper's order, and the third follows from D14. The reader found no rule for the margins. Its checks of money, of running once and of an edit's count are as strict or stricter. **So its passing says nothing about priority.**
+
+### Weaker, but justified by a written rule
+
+| Scripts | The rule | What remains |
+|---|---|---|
+| The two successors for switches | D13, and a known issue | Format 6 kept the old promise. The original stays, as a listed failure. |
+| `ledger5-reduction-lets-order-trade-on` | The changelog | It was not changed, and fails. A promise was withdrawn. |
+| `clients5-order-cancelled-in-overload-looks-open` | O17: a bar leaves an order that has come to rest. | **It passes for nothing.** The order stayed open, so there was no cancel to misreport. |
+| `ledger-delayed-cancel-all-miscounts` | The changelog | That line was written after the script had failed. The sum and the list are both exact. |
+| `api-repeat-called-different-action` | The changelog of 0.6.0 | Its control still demands the first answer. |
+| `panel-crossed-book-clears-64-at-a-time` | The keeper's order decides which side is the later. | The second scene demands the original's trades. |
+| `record-python-seal-shows-key` | | It tests only the old client. Its successor prints the later reads that name the key, and does not fail for them. That is now a known issue. |
+
+### As strict, or stricter
+
+All others are: the marks and citations, the quote in a cut, the count of resting bids, the wrong witness, the gap between handovers, the remaining proxies, and the move from rules 6 to 7. `known-two-actions-one-answer`, `known-public-ready-confirms-accounts` and `python-example-maker-leaves-quotes` are stricter. The scripts that were moved to the newest step test that step, and no longer the one in which their bug lay.
+
+Only three ports are reported to fail on a build that has their bug. The runner picks the old Python client by a search of each script's text. That gives it to 23, whose names all point at peers or brokers but for `record-python-seal-shows-key`.

@@ -25,6 +25,7 @@ Nothing that matters has been fixed.
 - [A look-up by client id waits for a try that its own cancel has barred](lookup-waits-for-a-try-that-is-barred.md)
 - [A member that staged another time stays behind](member-with-another-time-stays-behind.md)
 - [A new client waits for groups that its action does not need](new-client-waits-for-half-of-the-groups.md)
+- [A new group with right clocks takes the time of one group whose clocks are behind](new-group-takes-one-groups-time.md)
 - [A group can change its members only 256 times](no-handover-after-the-256th.md)
 - [An offer trades for a while after its switch was due](offer-trades-after-its-switch.md)
 - [History from before format 5 keeps its faults](old-history-keeps-its-faults.md)
@@ -48,6 +49,7 @@ Nothing that matters has been fixed.
 - [`status` calls a rebuilt group stopped while it trades](status-calls-a-rebuilt-group-stopped.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
+- [Takers are refused as a load begins, and for 5 s after a surge](takers-are-refused-around-a-surge.md)
 - [An order that waits with no place can be passed](waiting-order-has-no-place.md)
 
 ## Partly fixed

@@ -10,3 +10,5 @@
 | The store's test that a file is packed to under half failed once. | The packer runs at idle priority, and may have outlasted a stop's 5 s. |
 
 The first has since been [explained](ops-retention-frees-no-space.md): a checkpoint had raised the reserve.
+
+**The outside checker** has also failed on starved cores. The example in [its manual](../../docs/checker.md) broke five promises of time in two runs of two, on two saturated cores. Groups were silent for 28 to 63 s, and once a wiped peer was not ready after 60 s. No promise of money or answers broke. Other runs that failed so passed with fewer at once. Starvation is the likely cause, and was not proved.

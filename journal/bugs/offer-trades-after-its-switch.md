@@ -4,7 +4,7 @@
 
 **Found by** porting format 6's tests of switches ([1000](../1000-one-matching.md)). It is open.
 
-**How it shows.** An ioc that is placed just after a maker's switch was due still takes the maker's offer.
+**How it shows.** An ioc that is placed just after a maker's switch was due still takes the maker's offer. If the group is paused meanwhile, so does [one that is sent 2 s after that](../1450-the-earlier-testers-scripts.md#listed-bugs-and-limits).
 
 **Cause.** A firing is an entry like a cancel-all (D13). It waits for one exchange with the market's other group and for the market's delay, and at most 4.5 s. Format 6 began that wait ahead of time. So it kept the time, but [passed earlier orders](lapsed-switch-passes-earlier-order.md), and was late for a switch of under 4.5 s.
 

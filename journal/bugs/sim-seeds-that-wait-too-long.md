@@ -21,4 +21,6 @@ A search of some thousands of fresh seeds, from 9300000 and 9340000, met neither
 
 We do not know whether format 6 could do the first two.
 
+[A later search](../1402-the-books-last-gate.md), with liars and handovers, had an order refused as `group_unreachable` in seed 34000824. Between sites, by a patch that was not kept, three more had that, and two had an order that was not sent. None was traced.
+
 **Tests.** 9300874 is an expected failure in the simulator's `seeds`, as `known_issue_a_take_is_refused_between_sound_groups_that_have_just_started`. With the one book 9130776 and 9340251 run differently and pass, though nothing was fixed. Trace them at `c06c001c`.

@@ -1,0 +1,9 @@
+# Takers are refused as a load begins, and for 5 s after a surge
+
+**Open, and not traced.** Found by [an earlier tester's script](../1450-the-earlier-testers-scripts.md#what-got-worse), with one market at three sites on three cores.
+
+**How it shows.** In the first 4 s of a load that the peers can carry, 27 and 4 of about 6,000 takers were refused as `overloaded`. In the first 5 s after a surge, 38% and 26% were not served, and later all were. The build from before [the valve](../1251-a-valve.md) ran beside it, and had none of either. Both keep the promise of 10 s. The beats have changed again since, and the script has not been run on that.
+
+**Likely cause,** by reading. A broker's window starts small and grows by round trips, both from quiet and after it has been narrowed.
+
+**Test.** None.
