@@ -67,6 +67,7 @@ The file says which case is left.
 - [A group that starts cut off after ten minutes takes no cancels](cut-off-restart-takes-no-cancels.md)
 - [A debtor was refused an offer that sweeps fought over long ago](debtor-is-refused-an-old-contest.md)
 - [A sweep that failed made others' orders pay more](failing-sweep-costs-others-their-price.md)
+- [A basket of FIX market orders was rejected between sites](fix-basket-of-market-orders-is-rejected.md)
 - [An order passes a held offer, and the holder takes nothing](held-offer-is-passed-for-nothing.md)
 - [An overload held locks past 10 s, and outlasted its cause](kb13-overload.md)
 - [A group that was cut off could not replace even a known liar (KB26)](kb26-cut-off-group-cannot-replace.md)

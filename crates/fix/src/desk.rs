@@ -19,6 +19,8 @@ const BATCH: usize = 1024;
 /// A batch grows with the steps, or answers would wait for many looks behind the client's requests.
 const LONGEST_BATCH: usize = 8192;
 const TICK: Duration = Duration::from_millis(250);
+/// While a book is being read, a batch waits this long for the rest of a basket of market orders.
+const GATHER: Duration = Duration::from_millis(5);
 
 pub enum Event {
     /// A connection's number, its first message, and the way to write to it.
@@ -71,6 +73,7 @@ impl Desk {
                 _ = events.recv_many(&mut batch, most) => false,
                 _ = ticks.tick() => true,
             };
+            self.read_ahead(events, &mut batch, most).await;
             for event in batch.drain(..) {
                 let is_last = matches!(event, Event::Stop);
                 self.handle(event)?;
@@ -93,6 +96,25 @@ impl Desk {
             if is_tick || self.trading.has_unsent() || !self.session.wire.unsent.is_empty() {
                 self.flush()?;
             }
+        }
+    }
+
+    /// Begins the reads for a batch's market orders, and adds what follows them closely to the batch.
+    async fn read_ahead(
+        &mut self,
+        events: &mut mpsc::Receiver<Event>,
+        batch: &mut Vec<Event>,
+        most: usize,
+    ) {
+        fn request(event: &Event) -> Option<&Message> {
+            if let Event::Received(_, frame, _) = event { Some(&frame.message) } else { None }
+        }
+        self.trading.begin_batch();
+        let mut seen = 0;
+        while self.trading.read_ahead(batch[seen..].iter().filter_map(request)) {
+            seen = batch.len();
+            tokio::time::sleep(GATHER).await;
+            batch.extend(std::iter::from_fn(|| events.try_recv().ok()).take(most - seen));
         }
     }
 

@@ -5,15 +5,32 @@ use crate::message::Message;
 use crate::state::State;
 use crate::symbols::wait_for;
 use crate::tags::{
-    MARKET_DATA_REQUEST, NEW_ORDER_SINGLE, ORDER_CANCEL_REPLACE_REQUEST, ORDER_MASS_CANCEL_REQUEST,
-    SYMBOL,
+    MARKET_DATA_REQUEST, NEW_ORDER_SINGLE, ORD_TYPE, ORDER_CANCEL_REPLACE_REQUEST,
+    ORDER_MASS_CANCEL_REQUEST, SYMBOL,
 };
-use crate::terms::{Cause, Refusal, Terms};
+use crate::terms::{self, Cause, Refusal, Terms};
 use anyhow::Result;
 use harbourline_types::{MarketId, Side, Ticks};
 use std::collections::BTreeSet;
 
 impl Trading {
+    pub fn begin_batch(&mut self) {
+        self.symbols.begin_batch();
+    }
+
+    /// Is shown a batch's requests before any is served. Returns whether it has begun to read a book.
+    pub fn read_ahead<'a>(&mut self, requests: impl Iterator<Item = &'a Message>) -> bool {
+        let facing = |request: &'a Message| {
+            let (market, side) = (terms::market(&self.genesis, request), terms::side(request));
+            Some((request.get(SYMBOL)?, (market.ok()?, side.ok()?.opposite())))
+        };
+        let at_market = requests.filter(|it| it.kind == NEW_ORDER_SINGLE);
+        let at_market = at_market.filter(|it| it.get(ORD_TYPE) == Some("1"));
+        let orders = Vec::from_iter(at_market.filter_map(facing));
+        !orders.is_empty()
+            && self.line().is_ok_and(|it| self.symbols.read_ahead(&it.client, &orders))
+    }
+
     pub fn look_up_symbols(&mut self, request: &Message) {
         self.is_symbol_unconfirmed = false;
         let must_wait = match &*request.kind {
