@@ -9,7 +9,6 @@ Each bug that was found in format 3 or since has a file here: how it showed, its
 Nothing that matters has been fixed.
 
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
-- [The audit calls a group's history lost when it was given no folder for it](audit-calls-an-absent-folder-lost.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [An edit holds behind an order that waits, and no instant exchange explains the race](edit-holds-behind-a-waiting-order.md)
@@ -22,7 +21,6 @@ Nothing that matters has been fixed.
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
-- [A look-up by client id waits for a try that its own cancel has barred](lookup-waits-for-a-try-that-is-barred.md)
 - [A member that staged another time stays behind](member-with-another-time-stays-behind.md)
 - [A new client waits for groups that its action does not need](new-client-waits-for-half-of-the-groups.md)
 - [A new group with right clocks takes the time of one group whose clocks are behind](new-group-takes-one-groups-time.md)
@@ -30,7 +28,6 @@ Nothing that matters has been fixed.
 - [An offer trades for a while after its switch was due](offer-trades-after-its-switch.md)
 - [History from before format 5 keeps its faults](old-history-keeps-its-faults.md)
 - [The one book writes more, and so carries less where bytes are the limit](one-book-writes-more.md)
-- [One busy answer from a client's only broker ends a fetch of history](one-busy-answer-ends-a-fetch.md)
 - [One handover stops a stranger's offline check](one-handover-stops-an-offline-check.md)
 - [ops-upgraded-audit-refuses-named-auditor: an older network's opening balances come only whole (no fix)](ops-upgraded-audit-refuses-named-auditor.md)
 - [An order passes size whose fill then aborts](order-passes-size-that-comes-back.md)
@@ -46,7 +43,6 @@ Nothing that matters has been fixed.
 - [A short cut has takers refused](short-cut-has-a-line-refused.md)
 - [Three simulator seeds break a limit of time](sim-seeds-that-wait-too-long.md)
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
-- [`status` calls a rebuilt group stopped while it trades](status-calls-a-rebuilt-group-stopped.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [Takers are refused as a load begins, and for 5 s after a surge](takers-are-refused-around-a-surge.md)
@@ -146,6 +142,7 @@ A file may still note a small limit of its fix.
 - [Asking again gave another call's outcome](asking-again-gives-anothers-outcome.md)
 - [A new asset runs on a file that nobody approved](asset-runs-on-an-unapproved-file.md)
 - [The audit passed a message that changed when it was resent](audit-accepts-a-changed-resend.md)
+- [The audit calls a group's history lost when it was given no folder for it](audit-calls-an-absent-folder-lost.md)
 - [The audit let any long commit pass over some offers](audit-excuses-offers-in-long-commits.md)
 - [The audit failed a sound keeper whose grant did not fit the claim](audit-fails-a-claim-that-takes-no-grant.md)
 - [The audit accused an honest network that had been killed](audit-fails-a-killed-network.md)
@@ -492,10 +489,12 @@ A file may still note a small limit of its fix.
 - [A cancel fell back behind the orders that it had passed](load-cancel-loses-its-rank.md)
 - [A cancel's second copy waited 13 s behind refused orders](load-cancels-wait-behind-sleeping-orders.md)
 - [Two FIX orders overtook their funding](load-fix-buy-overtakes-sale-after-a-cancel.md)
+- [A look-up by client id waits for a try that its own cancel has barred](lookup-waits-for-a-try-that-is-barred.md)
 - [A race's loser waited for a sweep that it had not lost to](loser-waits-for-a-sweep.md)
 - [A race's losers were told that an offer had gone, and it stayed open](losers-told-gone-too-soon.md)
 - [A maker could call off an admitted edit](maker-calls-off-an-admitted-edit.md)
 - [`market open` said that it waited for a group that had decided](market-open-says-it-waits.md)
+- [A market order was priced from a watched book of any age](market-order-is-priced-from-an-old-watch.md)
 - [A market order's repeat is misjudged](market-orders-repeat-is-misjudged.md)
 - [A market stayed contended after a surge](market-stays-contended-after-a-surge.md)
 - [A match paired offers by price, whichever came first](match-pairs-by-price.md)
@@ -505,6 +504,7 @@ A file may still note a small limit of its fix.
 - [A resting order with a client id learnt its refusal only after 15 s](named-order-waits-out-its-refusal.md)
 - [A member just above its reserve was never ready, and did not say why](never-ready-just-above-the-reserve.md)
 - [A new grant revived the requests that a revocation had barred](new-grant-revives-barred-request.md)
+- [A new market's name had only 3 s to be looked up](new-name-has-three-seconds.md)
 - [A new retention deleted all history](new-retention-deletes-all-history.md)
 - [With no lease, no cancel was sent to an added asset](no-cancel-in-added-asset.md)
 - [A member that fetched history refused its operator's commands](no-commands-while-history-is-fetched.md)
@@ -512,6 +512,7 @@ A file may still note a small limit of its fix.
 - [An old firing counted for an asset that joined](old-firing-counts-for-a-newcomer.md)
 - [A moved member was convicted when its old host started again](old-host-starts-after-a-move.md)
 - [A watch calls a wholly filled order canceled](old-order-fills-under-its-cancel.md)
+- [One busy answer from a client's only broker ends a fetch of history](one-busy-answer-ends-a-fetch.md)
 - [One member that restarts and dies leaves its group not ready](one-crash-makes-all-unready.md)
 - [One key could have others' crossing edits refused](one-key-has-others-edits-refused.md)
 - [With one member down, a repeated edit took 16 s and a proof 36 s](one-member-down-stalls-searches.md)
@@ -701,6 +702,7 @@ A file may still note a small limit of its fix.
 - [A repeat was called bad input, not sent, or another action](repeat-is-judged-by-the-present.md)
 - [The repeat of a payment with `--save` looked failed](repeat-with-save-fails.md)
 - [Repeats of large batches timed out](repeated-batches-time-out.md)
+- [The repeat of an edit failed while one listed broker was down](repeated-edit-needs-every-broker.md)
 - [A call that repeated another's URL at once got its private answer](repeated-url-gets-anothers-answer.md)
 - [A replacement counted an offer that was only set aside as filled](replacement-counts-an-offer-set-aside.md)
 - [A funded order was refused while a replacement waited for a fill](replacement-promise-counts-held-size-twice.md)
@@ -733,6 +735,7 @@ A file may still note a small limit of its fix.
 - [A seat was handed to a peer that had stopped](seat-is-handed-to-a-dead-peer.md)
 - [A seat is handed to a peer of another format](seat-is-handed-to-another-format.md)
 - [A key that joined a new asset lost the use of its seat](seated-key-joins-a-new-asset.md)
+- [A broker with no seat kept a session at a peer that was cut off](seatless-broker-keeps-a-session-at-a-bad-peer.md)
 - [A seatless broker with a slow clock called a good pass bad](seatless-relay-goes-by-own-clock.md)
 - [An edit of an unanswered edit ignored earlier fills](second-edit-ignores-fills.md)
 - [Files from HTTP and Python lacked an added asset's charter](served-files-lack-a-charter.md)
@@ -757,6 +760,7 @@ A file may still note a small limit of its fix.
 - [A statement called an edited order "edit of ..."](statement-shows-an-edits-own-id.md)
 - [A statement verified with a changed memo or client id](statement-verifies-with-a-changed-reference.md)
 - [A true statement that was saved with semicolons does not verify](statement-with-semicolons-fails.md)
+- [`status` calls a rebuilt group stopped while it trades](status-calls-a-rebuilt-group-stopped.md)
 - [`status` calls a working group down](status-calls-a-working-group-down.md)
 - [The test of steady sweeps fails now and then](steady-sweeps-fail-on-starved-cores.md)
 - [A stop succeeded though its key had orders in an asset that it left out](stop-passes-over-a-revoked-key.md)

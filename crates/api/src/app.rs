@@ -43,6 +43,7 @@ pub struct App {
     /// The thread for work that would hold other callers up.
     pub slow_lane: Handle,
     pub room: Arc<crate::room::Room>,
+    pub upstreams: Arc<crate::upstream::Upstreams>,
     history_calls: Arc<Semaphore>,
     /// One more turn for each group, which callers who wait for another group cannot use up.
     own_turns: Arc<[Semaphore]>,
@@ -87,6 +88,7 @@ impl App {
             history_calls: Semaphore::new(limits.history_calls_in_flight as usize).into(),
             own_turns: genesis.groups().map(|_| Semaphore::new(1)).collect(),
             room: Arc::default(),
+            upstreams: Arc::default(),
             unsent_kib,
             slow_lane,
             ask_status: status.clone(),

@@ -24,6 +24,7 @@ mod routes;
 mod server;
 mod session;
 mod stream;
+mod upstream;
 mod versions;
 
 pub use draft::Draft;

@@ -6,7 +6,7 @@
 use crate::addresses::{Subscribed, Visitor};
 use crate::call::{Call, malformed};
 use crate::error::{Code, Result};
-use crate::{app::App, stream::closing};
+use crate::{app::App, stream::closing, upstream::Repeats};
 use axum::Extension;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade};
@@ -16,7 +16,9 @@ use futures_util::{SinkExt, StreamExt, lock::Mutex};
 use harbourline_client::Session;
 use harbourline_types::limits::{MAX_CLIENT_MESSAGES, MAX_URL_FRAME};
 use harbourline_types::notice::Notice;
-use harbourline_types::{BrokerMessage, ClientMessage, Reason, Seal, Topic, codec};
+use harbourline_types::{
+    BrokerMessage, ClientMessage, PeerId, Reason, SEATLESS, Seal, Topic, codec,
+};
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -32,11 +34,16 @@ pub async fn open(
 ) -> Result<Response> {
     let upgrade = upgrade.map_err(malformed)?.read_buffer_size(8 << 10).write_buffer_size(0);
     let upgrade = upgrade.max_message_size(MAX_URL_FRAME).max_frame_size(MAX_URL_FRAME);
-    let session = call.app.gateway.client().await?.open_session(rand::random::<u16>().into()).await;
-    let session = session.map_err(|error| Code::Unavailable.because(error))?;
-    Ok(upgrade.on_upgrade(async |mut socket| {
+    let client = call.app.gateway.client().await?;
+    let opened = match call.app.peer {
+        SEATLESS => call.app.upstreams.open(&client).await.map(|(peer, it)| (Some(peer), it)),
+        _ => client.open_session(rand::random::<u16>().into()).await.map(|it| (None, it)),
+    };
+    let (peer, session) = opened.map_err(|error| Code::Unavailable.because(error))?;
+    Ok(upgrade.on_upgrade(async move |mut socket| {
         let open = call.app.sockets.count_one();
-        let meter = Meter { app: call.app, visitor, topics: HashMap::new(), calls_cancels: false };
+        let (topics, watch) = (HashMap::new(), peer.map(|it| (it, Repeats::new())));
+        let meter = Meter { app: call.app, visitor, topics, calls_cancels: false, watch };
         if let Some(reason) = relay(&mut socket, session, meter).await {
             closing::close(socket, reason, open).await;
         }
@@ -58,6 +65,10 @@ async fn relay(socket: &mut WebSocket, session: Session, mut meter: Meter) -> Op
                     let Some((frame, refusals)) = meter.sift(frame).await else {
                         return Some(closing::for_misuse());
                     };
+                    if let Some((peer, _)) = meter.watch.as_ref().filter(|it| it.1.is_stuck) {
+                        app.upstreams.avoid(*peer);
+                        return Some(closing::for_now());
+                    }
                     to_peer.send(frame).await.ok()?;
                     if !refusals.is_empty() {
                         tell(codec::encode(&refusals).into()).await?;
@@ -103,6 +114,8 @@ struct Meter {
     topics: HashMap<Topic, (OwnedSemaphorePermit, Subscribed)>,
     /// Whether the last message said that the next seal holds only cancels.
     calls_cancels: bool,
+    /// The peer, if the broker has others to turn to.
+    watch: Option<(PeerId, Repeats)>,
 }
 
 impl Meter {
@@ -128,7 +141,10 @@ impl Meter {
             };
             match refused {
                 Some(refusal) => refusals.push(refusal),
-                None => passed.extend(self.keeps_count_of(&message).then_some(message)),
+                None => {
+                    self.watch.iter_mut().for_each(|(_, repeats)| repeats.note(&message));
+                    passed.extend(self.keeps_count_of(&message).then_some(message));
+                }
             }
         }
         Some((if passed.len() == count { frame } else { codec::encode(&passed).into() }, refusals))

@@ -1,14 +1,14 @@
 //! `harbourline audit`.
 
 use crate::{
-    DiskHistory, GroupReport, Network, Report, Scope, Totals, Violation, audit,
+    DiskHistory, GroupReport, Network, Promise, Report, Scope, Totals, Violation, audit,
     disk::load_genesis,
     remote::{Broker, audit_url},
 };
 use anyhow::Context;
 use harbourline_console::{eprintln, println};
 use harbourline_link::{keyfile, roster_file};
-use harbourline_types::{Genesis, OPENING_FILE};
+use harbourline_types::{Genesis, OPENING_FILE, PeerId, Seat};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -38,7 +38,7 @@ pub struct Args {
     pub assets: Vec<String>,
 }
 
-/// Audits the network under `dir`.
+/// Audits the network under `dir`. It fails if a group has no data there and the others are sound.
 pub fn audit_dir(dir: &Path) -> anyhow::Result<Report> {
     Ok(audit_assets(dir, &[], &[])?.1)
 }
@@ -68,6 +68,25 @@ fn audit_assets(
         (Network::gather(genesis, (&scope, &files), lacking)?, DiskHistory::new(dir));
     let mut report = audit(&network, &history, &[], &scope);
     history.report_damage(&mut report);
+    // A folder that was left out shows no loss, and must not hide what the others show.
+    let genesis = &network.genesis;
+    let absent = genesis.groups().filter(|it| scope.covers(*it) && !history.has_folder(*it));
+    let absent = Vec::from_iter(absent);
+    report
+        .violations
+        .retain(|it| it.promise != Promise::NothingLost || !absent.contains(&it.group));
+    let wanted = Vec::from_iter(absent.iter().map(|&group| {
+        let [first, .., last] = Seat::ALL.map(|seat| PeerId::new(group, seat));
+        format!("{} (peers/{first} to peers/{last})", genesis[group].symbol)
+    }));
+    if !wanted.is_empty() {
+        let lack = format!("there is no data directory of {}", wanted.join(" or of "));
+        anyhow::ensure!(
+            !report.violations.is_empty(),
+            "cannot tell: {lack}. Add one, or name the other assets with --asset"
+        );
+        report.unchecked.push(lack);
+    }
     Ok((network, report))
 }
 

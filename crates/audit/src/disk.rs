@@ -90,6 +90,11 @@ impl DiskHistory {
         }
     }
 
+    /// Whether the audit has found a data folder of some member of `group`.
+    pub(crate) fn has_folder(&self, group: GroupId) -> bool {
+        self.read().keys().any(|peer| peer.group() == group)
+    }
+
     /// Adds the damage that reading met. A group has lost its last commits if every copy is damaged
     /// past the end of what was audited.
     pub(crate) fn report_damage(&self, report: &mut Report) {

@@ -209,7 +209,7 @@ fn change(cx: &Context, commit: &AccountCommit) -> Result<Change> {
 }
 
 pub async fn fetch_history(cx: &Context, query: HistoryQuery) -> Result<History> {
-    let asset = cx.client.find_asset(&query.asset).await?;
+    let asset = cx.asset(&query.asset).await?;
     cx.client.catch_up().await;
     let page =
         cx.client.history(asset, cx.account()?, query.before, page_size(query.limit)?).await?;
@@ -247,7 +247,7 @@ pub async fn watch_account(
     cx: &Context,
     AccountWatch { asset, after }: AccountWatch,
 ) -> Result<Stream<Change>> {
-    let (began, asset) = (cx.moment().await?, cx.client.find_asset(&asset).await?);
+    let (began, asset) = (cx.moment().await?, cx.asset(&asset).await?);
     let after = match after {
         Some(after) => after,
         None => sequence_at(cx, asset, &began).await?,
@@ -257,7 +257,7 @@ pub async fn watch_account(
 }
 
 pub async fn watch_balance(cx: &Context, InAsset { asset }: InAsset) -> Result<Stream<Balance>> {
-    let group = cx.client.find_asset(&asset).await?;
+    let group = cx.asset(&asset).await?;
     let read = cx.client.balance(group, cx.account()?).await?;
     let (now, time) = (read.value, read.proof.header().time);
     let first = balance(cx, group, [now.free, now.escrowed], (now.sequence, time));

@@ -379,16 +379,35 @@ impl Context {
 
     /// The market with this name, on its groups' present word.
     pub async fn look_up(&self, name: &str, side: Option<Side>) -> Result<Arc<Units>> {
-        let market = match side {
-            Some(side) => self.client.find_market_for(name, side).await?,
-            None => self.client.find_market(name).await?,
+        let find = || async {
+            match side {
+                Some(side) => self.client.find_market_for(name, side).await,
+                None => self.client.find_market(name).await,
+            }
         };
+        let market = self.until_looked_up(find).await?;
         self.note_news();
         let mut confirmed = lock(&self.confirmed);
         if !confirmed.contains(&market) {
             confirmed.push(market);
         }
         self.units(market)
+    }
+
+    /// A look-up is brief, since what was last known can stand in. A new name has the call's whole time.
+    async fn until_looked_up<T, F: Future<Output = std::result::Result<T, Error>>>(
+        &self,
+        find: impl Fn() -> F,
+    ) -> Result<T> {
+        let deadline = rt::Instant::now() + self.client.read_timeout();
+        loop {
+            match find().await {
+                Err(Error::NotLookedUp { .. }) if rt::Instant::now() < deadline => {
+                    rt::sleep(Duration::from_millis(100)).await;
+                }
+                found => return Ok(found?),
+            }
+        }
     }
 
     /// Reads about a market, and again if its name proves to have passed to a successor.
@@ -405,13 +424,17 @@ impl Context {
         if present.id == guess { result } else { read(present).await }
     }
 
+    pub async fn asset(&self, symbol: &str) -> Result<GroupId> {
+        self.until_looked_up(|| self.client.find_asset(symbol)).await
+    }
+
     pub async fn assets(&self, symbols: &[String]) -> Result<Vec<GroupId>> {
         if symbols.is_empty() {
             return Err(bad("name at least one asset, or leave `assets` out for all"));
         }
         let mut groups = Vec::new();
         for symbol in symbols {
-            groups.push(self.client.find_asset(symbol).await?);
+            groups.push(self.asset(symbol).await?);
         }
         groups.sort_unstable();
         groups.dedup();

@@ -8,7 +8,9 @@ use crate::placing::{Fee, TimeInForce, fee_of};
 use crate::shapes::Side;
 use crate::trading::Signable;
 use harbourline_client::{Edit, Error, Options, SubmitError};
-use harbourline_types::{self as types, Action, ActionId, Limit, Millis, Order, Reason};
+use harbourline_types::{
+    self as types, Action, ActionId, ClientId, Limit, Lots, Millis, Order, Reason,
+};
 
 given! {
     /// The order goes to the back of its price, under a new id. What is not given stays.
@@ -82,12 +84,12 @@ impl OrderEdit {
         let Some(client_id) = self.options()?.client_id else {
             return Err(Error::NotOpen(id).into());
         };
-        let kept = match cx.client.order_as_signed(id).await {
-            Err(Error::Unserved(why)) if why.ends_history() => None,
-            kept => kept?,
-        };
-        if let Some(old) = kept {
-            return Ok(Edit { price: None, lots: cx.client.reduced_size(id).await? }.to(id, old));
+        if let Some(old) = as_signed(cx, id).await? {
+            let lots = match self.amount {
+                Some(_) => None,
+                None => kept_size(cx, client_id, (id, &old)).await?,
+            };
+            return Ok(Edit { price: None, lots }.to(id, old));
         } else if let Some((terms, true)) = known {
             return Ok(terms);
         }
@@ -148,6 +150,28 @@ impl OrderEdit {
             ..same
         };
         Ok((Action::Place(Edit { price, lots }.to(id, order)), options))
+    }
+}
+
+async fn as_signed(cx: &Context, id: ActionId) -> Result<Option<Order>> {
+    match cx.client.order_as_signed(id).await {
+        Err(Error::Unserved(why)) if why.ends_history() => Ok(None),
+        kept => Ok(kept?),
+    }
+}
+
+/// The size that a first try under `client_id` gave the successor of `id`, which has ended. Its own
+/// request shows that. Only every broker's word could show that `id` was never reduced.
+async fn kept_size(
+    cx: &Context,
+    client_id: ClientId,
+    (id, old): (ActionId, &Order),
+) -> Result<Option<Lots>> {
+    let half = (old.limit.market, old.limit.side);
+    let Some(first) = names::holder(cx, client_id, half, false).await? else { return Ok(None) };
+    match as_signed(cx, first).await? {
+        Some(first) => Ok(Some(first.limit.lots).filter(|_| first.replaces == Some(id))),
+        None => Ok(cx.client.reduced_size(id).await?),
     }
 }
 

@@ -338,10 +338,12 @@ pub async fn fetch_statement(
 pub async fn fetch_claims(cx: &Context, ById { id }: ById) -> Result<Vec<Claim>> {
     let offer = cx.id(&id).await?;
     cx.client.catch_up().await;
-    let last = cx.client.last_claim(offer, u64::MAX).await?;
+    let last = cx.client.latest_claim(offer).await?;
     let claims = cx.client.claims(offer, last, usize::MAX).await?;
-    if claims.last().map_or(last.is_some(), |it| it.1.value.previous.is_some()) {
-        return Err(Code::NotKept.because("its first claims are no longer kept"));
+    if let Some(unserved) = claims.last().map_or(last, |it| it.1.value.previous) {
+        // Only asking for it tells pruned from away.
+        cx.client.record(unserved).await?;
+        return Err(Code::Unavailable.because("its first claims were not served just now"));
     }
     let units = cx.client.market_of(offer).await.ok().flatten().and_then(|it| cx.units(it).ok());
     let shown = claims.into_iter().rev().map(|(_, claim)| {

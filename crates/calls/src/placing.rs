@@ -154,12 +154,17 @@ pub fn fee_of(fee: &Option<Fee>) -> Result<Option<types::Fee>> {
 }
 
 impl Context {
+    /// [`Self::facing`] as a stream last showed it, if one runs. That can be of any age, so it prices no order.
+    async fn seen_facing(&self, units: &Units, side: Side) -> Result<Vec<Level>> {
+        let live = lock(&self.books).get(&units.id).and_then(|it| it.upgrade());
+        match live.and_then(|it| it.borrow().clone()) {
+            Some(Ok(book)) => Ok(if side == Side::Buy { book.asks } else { book.bids }),
+            _ => self.facing(units, side, limits::MAX_PAGE).await,
+        }
+    }
+
     /// The levels that an order on `side` would meet, best first.
     async fn facing(&self, units: &Units, side: Side, depth: u32) -> Result<Vec<Level>> {
-        let live = lock(&self.books).get(&units.id).and_then(|it| it.upgrade());
-        if let Some(Ok(book)) = live.and_then(|it| it.borrow().clone()) {
-            return Ok(if side == Side::Buy { book.asks } else { book.bids });
-        }
         let pages =
             self.client.half_book(units.id, types::Side::from(side).opposite(), depth).await?;
         Ok(pages.into_iter().flat_map(|page| page.value.levels).collect())
@@ -431,7 +436,7 @@ pub async fn preview_order(
     WhatIf { order: new, available }: WhatIf,
 ) -> Result<Preview> {
     let units: Arc<Units> = cx.market(&new.market, None).await?;
-    let levels = cx.facing(&units, new.side, limits::MAX_PAGE).await?;
+    let levels = cx.seen_facing(&units, new.side).await?;
     let Order { limit, fee, tif, .. } = new.order(&units, levels.first().copied())?;
     let (Limit { side, price, lots, .. }, best) = (limit, levels.first().map(|it| it.price));
     let (mut filled, mut value) = pricing::would_fill(&limit, &levels);

@@ -226,7 +226,7 @@ pub fn payee(text: &str) -> Result<Account> {
 
 impl Payment {
     async fn action(&self, cx: &Context) -> Result<Signable> {
-        let (group, to) = (cx.client.find_asset(&self.asset).await?, payee(&self.to)?);
+        let (group, to) = (cx.asset(&self.asset).await?, payee(&self.to)?);
         if cx.genesis[group].reserve == Some(to) && to == cx.account()? {
             return Err(bad(format!("{to} is the reserve itself, and no customer's account")));
         }
@@ -251,7 +251,7 @@ pub async fn transfer(cx: &Context, payment: Payment) -> Result<Transferred> {
 
 pub async fn withdraw(cx: &Context, withdrawal: Withdrawal) -> Result<Transferred> {
     let Withdrawal { asset, amount, memo, client_id } = withdrawal;
-    let reserve = cx.genesis[cx.client.find_asset(&asset).await?].reserve;
+    let reserve = cx.genesis[cx.asset(&asset).await?].reserve;
     let to =
         reserve.ok_or_else(|| bad(format!("{asset} has no issuer to withdraw to")))?.to_string();
     transfer(cx, Payment { asset, amount, to, memo, client_id, first_tried: None }).await

@@ -150,8 +150,18 @@ fn a_folder_is_audited_and_a_damaged_or_missing_group_is_named() {
             .any(|v| (v.promise, v.group) == (Promise::NothingLost, GroupId(0)))
     );
 
-    fs::remove_dir_all(dir.path().join("peers/1")).unwrap();
+    let other = dir.path().join("peers/5");
+    fs::rename(&other, dir.path().join("aside")).unwrap();
+    let report = audit_dir(dir.path()).unwrap();
+    assert!(report.violations.iter().map(|it| it.group).eq([GroupId(0)]), "{}", report.verdict());
+    fs::rename(dir.path().join("aside"), other).unwrap();
+
+    fs::remove_dir_all(dir.path().join("peers/1/history")).unwrap();
     names(audit_dir(dir.path()).unwrap(), Promise::NothingLost, 1);
+
+    fs::remove_dir_all(dir.path().join("peers/1")).unwrap();
+    let doubt = audit_dir(dir.path()).unwrap_err().to_string();
+    assert!(doubt.starts_with("cannot tell") && doubt.contains("peers/0 to peers/3"), "{doubt}");
 }
 
 #[test]

@@ -45,6 +45,8 @@ fn two_members_that_are_rebuilt_at_new_addresses_rejoin_and_status_says_what_the
 
     network.approve_as(lost[1], lost[0], &seats[0]).unwrap();
     network.trade("between");
+    let status = eventually("status to see that it works", || network.run("status").ok());
+    assert!(status.contains("must `member approve` its new member.json"), "{status}");
     for (name, seat, by) in [
         (lost[0], &seats[0], "BTC-1"),
         (lost[0], &seats[0], "BTC-2"),

@@ -485,6 +485,15 @@ impl Core {
                 return self.awaits_admit_by(number);
             }
             (_, Excuse::Rejected(Reason::CatchingUp)) => return false,
+            // A client's only broker has no second to agree with it, so it must be busy for a while.
+            (Work::Fetch(..), _)
+                if last.is_overload()
+                    && self.is_by_url()
+                    && self.pool.most_brokers() < AGREE_ON_REJECTION
+                    && now < job.first_sent + SLOW_WITNESS =>
+            {
+                return false;
+            }
             (Work::Read(_, purpose) | Work::Match(_, purpose) | Work::Fetch(_, purpose), _) => {
                 let (least, why) = match last {
                     Excuse::Rejected(reason) => (AGREE_ON_REJECTION, Unserved::Rejected(reason)),

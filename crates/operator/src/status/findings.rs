@@ -80,6 +80,8 @@ pub fn troubles(genesis: &Genesis, all: &[&[Row]], group: GroupId, reference: i6
     let working = those(&|_, status| status.working).len();
     let counted = working + members.iter().filter(|row| row.is_full).count();
     let programs = Vec::from_iter(members.iter().filter_map(Row::program_that_can_ask));
+    // Members that have moved cannot be asked, but a certified read shows that enough of them work.
+    let counted = if quickest(members, group).is_some() { counted.max(QUORUM) } else { counted };
     if counted + programs.len() < QUORUM {
         found.push(format!("fewer than {QUORUM} members are working"));
         let moved = Seat::ALL.into_iter().filter(|seat| has_moved(members, *seat));
@@ -155,7 +157,7 @@ pub fn of_peer(genesis: &Genesis, members: &[Row], peer: PeerId, reference: i64)
 }
 
 /// Whether `seat` gives no answer at its address, though two mates do, and each that does has a link to it.
-fn has_moved(members: &[Row], seat: Seat) -> bool {
+pub fn has_moved(members: &[Row], seat: Seat) -> bool {
     let row = &members[seat.index()];
     let mates = Vec::from_iter(members.iter().filter_map(|row| row.status.as_ref()));
     (row.status.is_none() && !row.is_full && row.mismatch.is_none() && mates.len() >= 2)

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use harbourline_link::wire::Mismatch;
 use harbourline_node::{Config, admin, seat_name};
 use harbourline_peer::Status;
-use harbourline_types::{Genesis, GroupId, Member, PeerId, QUORUM, SEATS};
+use harbourline_types::{Genesis, GroupId, Member, PeerId, QUORUM, SEATS, Seat};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -206,15 +206,16 @@ fn position(genesis: &Genesis, group: GroupId) -> usize {
     genesis.groups().take_while(|it| *it < group).count()
 }
 
-/// Has each working member read its group and that group's partners, where those have a quorum.
+/// Has each working member read its group and that group's partners, where those may have a quorum.
 fn try_groups(network: &Network, rows: &mut [Row], timeout: Duration) {
     let is_working = |row: &Row| row.status.as_ref().is_some_and(|status| status.working);
     let has_quorum = |group: &GroupId| {
-        rows[position(&network.genesis, *group) * SEATS..][..SEATS]
-            .iter()
-            .filter(|row| is_working(row) || row.is_full)
-            .count()
-            >= QUORUM
+        let members = &rows[position(&network.genesis, *group) * SEATS..][..SEATS];
+        let may_work = |seat: &Seat| {
+            let row = &members[seat.index()];
+            is_working(row) || row.is_full || findings::has_moved(members, *seat)
+        };
+        Seat::ALL.into_iter().filter(may_work).count() >= QUORUM
     };
     let row_of =
         |peer: PeerId| position(&network.genesis, peer.group()) * SEATS + peer.seat().index();
