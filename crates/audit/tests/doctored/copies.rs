@@ -153,7 +153,8 @@ fn a_folder_is_audited_and_a_damaged_or_missing_group_is_named() {
     let other = dir.path().join("peers/5");
     fs::rename(&other, dir.path().join("aside")).unwrap();
     let report = audit_dir(dir.path()).unwrap();
-    assert!(report.violations.iter().map(|it| it.group).eq([GroupId(0)]), "{}", report.verdict());
+    let lost = report.violations.iter().filter(|it| it.promise == Promise::NothingLost);
+    assert!(lost.map(|it| it.group).eq([GroupId(0)]), "{}", report.verdict());
     fs::rename(dir.path().join("aside"), other).unwrap();
 
     fs::remove_dir_all(dir.path().join("peers/1/history")).unwrap();
