@@ -466,6 +466,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1030 [Checking the one book from outside](1030-checking-the-one-book-from-outside.md)
 - 1032 [Which of the old matching's bugs are gone, seen from outside](1032-which-old-bugs-the-one-book-ends.md)
 - 1201 [The checker's rare failures](1201-the-checkers-rare-failures.md)
+- 1460 [The outside check of format 7](1460-the-outside-check-of-format-7.md)
 
 ## Second readings of changed checks
 

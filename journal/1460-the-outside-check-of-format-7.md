@@ -1,0 +1,83 @@
+# The outside check of format 7
+
+A tester who wrote none of the system listed what its goals and [its manual](../docs/promises.md) promise, recorded what clients sent and got back under faults, and held the record against each promise. The programs were unchanged, and ran as separate processes on four cores of a busy machine. The scripts are not in this repository.
+
+@SUMMARY@
+
+## How
+
+Sixteen peers hold four assets with five markets, whose delays for cancels run from 0 to 1,000 ms. Accounts are private.
+
+- **Python.** Eight traders each have two clients with one key, and each client lists four or six brokers. They send limit and market orders, edits that may take, reductions, takes, sweeps, transfers, cancels and cancel-alls, and they read and follow their accounts. Some seal, some quote, one is poor, one uses a granted key, and one lets a dead man's switch fire. An action with a client id is repeated nine times in ten after a failure, and one time in five otherwise. The repeat comes from either client, at once or up to 25 s later.
+- **FIX.** Three sessions send limit and market orders, replacements, cancels and mass cancels. They drop their connections, log on with a reset, and send again what had no answer. One has `cancel_on_disconnect`.
+- **Faults.** Members and whole groups are killed, paused and cut off, in TCP and UDP. A power cut also undoes pages that were not synced. Only one member of a group ever lies, loses its disk, is restored, has a wrong clock or is replaced. The gateway is killed and frozen, and so are the Python programs.
+- **Sites.** Each group is spread over three, 40 ms apart each way.
+- **A surge** puts all peers on one core for about 30 s, while eight more traders offer 2,200 to 4,200 orders a second. Most of those are refused.
+- **An upgrade** starts on release 0.6.0. Every member stages the new program, and the groups switch at different times, over 40 to 45 s.
+
+Afterwards an auditor's key reads each group's whole history. A checker, which shares no code with the product, holds the record against that. It uses a broker's JSON for the records, and leaves signatures to the clients, `verify` and `audit`. All clocks are one machine's.
+
+One more run on each build uses [the checker of format 5](461-the-outside-check-of-format-5.md), as ported to the one book. That sends through the HTTP API, and adds grants, revocations, daily limits and account streams.
+
+## The promises
+
+| Promise | What the record must show |
+|---|---|
+| Assets are conserved | Each balance in each commit is the sum of its trades, fees and transfers. The last balances that clients read add up to the supply, and no escrow is left. |
+| No offer fills beyond its size, and an edit counts what has filled | Over the whole chain of edits. An order has one successor. |
+| All legs or none | Both groups settle each trade once, on the same terms. No fill both aborts and settles. A fok or sweep is whole. |
+| No fill is worse than its limit | Against what the caller asked for. Nobody trades with themselves, and a post-only order never takes. No offer trades after its expiry, but for the hop of D14. |
+| A market order keeps to its slippage and cost | It is an ioc with a bounded limit, and its trades and fees stay within its cost. |
+| Nothing confirmed is lost, and a group signs one history | Every answer is in the history. The member that lied or lost its disk serves the same chain as another. The audit passes. |
+| An action runs once, and only as asked | No action in history lacks a call. One that was told that it never ran has not run by the end. |
+| One attempt runs under a client id, and a repeat gets the first answer | Across clients, restarts, surges and the upgrade |
+| An answer tells all, and a refusal changes nothing | Its trades, status and sizes are the ledger's. Every escrowed order has an answer. |
+| Price, then time | An offer that had its answer before a taker was sent, and was still on offer after that taker's answer, is not passed. |
+| Nothing fills after a cancel or a reduction | The answer's filled size is final. |
+| A cancel-all ends all earlier orders, and a switch fires on time | Also orders that were called for before it, and arrive after it |
+| A read is newer than its question | Balances, orders and lists are states that held during the call. Whole balances show no half of a fill. |
+| Streams have no gaps | Each of an account's trades comes once. |
+| A private account is served only to its owner | A stranger who asks throughout gets nothing, and an owner is never told `Private`. |
+| Anyone can verify a certificate | `verify` on up to ten from each run |
+| A fill is pending for at most 10 s | In a surge too. In a group that was cut off, it ends within 10 s of the healing. |
+| A group works with one faulty member, and serves takers within 10 s of a surge | Every call then ends in 10 s, and none as overloaded or out of reach. |
+| A peer catches up | It is ready within 60 s of each fault. No program stops by itself. |
+| FIX loses and repeats nothing | Its fills are exactly the ledger's, CumQty adds up, a ClOrdID runs once, a rejected order never trades, and every request and order gets its last report. |
+
+**The checker can fail.** A record was spoilt in 25 ways, one at a time: half a fill, an extra atom, a fork, a false `never_ran`, a client id that runs twice, a passed offer, a lost FIX fill and so on. It named the right promise each time.
+
+## The runs
+
+@RUNS@
+
+## What was found
+
+@FINDS@
+
+## What the checker counts and does not fail
+
+- **A repeat of an answered action can be told `not_sent`,** in a surge or an outage. [The manual](../docs/retries.md#client-ids) says that this speaks of one attempt only. @NEVER@
+- **Beside a stalled group, in a surge or during the upgrade, an order can miss an offer that crosses it.** In the cases that were read, the book was down, where a gtc rests at once (D17), or a fill that later failed held the offer, which is [a known issue](bugs/order-passes-size-that-comes-back.md). Not all were read. So price and time were enforced only 10 s or more after such a fault, and with no sweep under way.
+- **An order passes lots that a waiting edit holds, at their own price,** as D12 allows.
+
+## Mistakes of the check
+
+The checker was changed four times after it had flagged a sound record. Nobody else has read those changes.
+
+| It flagged | Why that was wrong |
+|---|---|
+| A market sale's limit of 3 × 10¹⁵ | That is how an empty book is asked. Only the side of the limit that can cost money is checked now. |
+| A FIX order that never ended | Its last status came in an OrderCancelReject. |
+| A bid that was passed, though it traded later | A sale is dated a hop after its pick. The offer now counts as gone from that sale's admission. |
+| A gtc that rested at a held ask's price | D12 |
+
+The first surge ran with public accounts by mistake, so its stranger was served. One run verified offline after a handover, and got the [documented](bugs/one-handover-stops-an-offline-check.md) "cannot tell". One upgrade was lost, because the script wiped members and did not stage the program again. Those members stopped at the switch, and said what to start. Two early runs, of 9,530 actions, also had public accounts. They showed nothing else, and are not counted above.
+
+## Not checked
+
+- The peak, 60 groups, real machines and real distances. No wait here is a benchmark.
+- Races of 300 takers, sweeps over eight groups, and whether a member can read a seal or favours its own seat.
+- JavaScript, the page, CCXT, FIX market data and drop copies, and statements and exports.
+- Pruned history, full disks, added assets and markets, and partitions of over a minute.
+- Changed keys, which are [not in this release](1431-why-keys-are-not-in-format-7.md).
+- An upgrade with liars, sites or a surge, and old clients during it.
