@@ -2,7 +2,7 @@
 
 A tester who wrote none of the system listed what its goals and [its manual](../docs/promises.md) promise, recorded what clients sent and got back under faults, and held the record against each promise. The programs were unchanged, and ran as separate processes on four cores of a busy machine. The scripts are not in this repository.
 
-@SUMMARY@
+**No run showed a loss, a fork, a split fill or an action that ran twice.** On `61c892ed` the check found four bugs, all on the clients' side. One gave a wrong price, and one kept cancels from running.
 
 ## How
 
@@ -12,12 +12,12 @@ Sixteen peers hold four assets with five markets, whose delays for cancels run f
 - **FIX.** Three sessions send limit and market orders, replacements, cancels and mass cancels. They drop their connections, log on with a reset, and send again what had no answer. One has `cancel_on_disconnect`.
 - **Faults.** Members and whole groups are killed, paused and cut off, in TCP and UDP. A power cut also undoes pages that were not synced. Only one member of a group ever lies, loses its disk, is restored, has a wrong clock or is replaced. The gateway is killed and frozen, and so are the Python programs.
 - **Sites.** Each group is spread over three, 40 ms apart each way.
-- **A surge** puts all peers on one core for about 30 s, while eight more traders offer 2,200 to 4,200 orders a second. Most of those are refused.
-- **An upgrade** starts on release 0.6.0. Every member stages the new program, and the groups switch at different times, over 40 to 45 s.
+- **A surge** puts all peers on one core for 28 to 45 s, while eight more traders offer about 2,000 to 4,000 orders a second. Most of those are refused.
+- **An upgrade** starts on release 0.6.0. Every member stages the new program, and the groups switch at different times, over 32 to 45 s.
 
 Afterwards an auditor's key reads each group's whole history. A checker, which shares no code with the product, holds the record against that. It uses a broker's JSON for the records, and leaves signatures to the clients, `verify` and `audit`. All clocks are one machine's.
 
-One more run on each build uses [the checker of format 5](461-the-outside-check-of-format-5.md), as ported to the one book. That sends through the HTTP API, and adds grants, revocations, daily limits and account streams.
+One more run uses [the checker of format 5](461-the-outside-check-of-format-5.md), as ported to the one book. That sends through the HTTP API, and adds grants, revocations, daily limits and account streams.
 
 ## The promises
 
@@ -48,16 +48,46 @@ One more run on each build uses [the checker of format 5](461-the-outside-check-
 
 ## The runs
 
-@RUNS@
+On `61c892ed`, the checker made 4.7 million checks of about 60 kinds. The last column counts the edits that met the third bug below.
+
+| Run | Actions | Trades | Faults | Edits that failed or took over 10 s |
+|---|---|---|---|---|
+| No fault | 4,106 | 1,001 | 0 | 0 |
+| Short faults of all kinds, two at once | 5,492 | 1,217 | 19 | 5 |
+| One faulty member in up to three groups, with handovers | 5,556 | 1,400 | 21 | 144 |
+| The same again | 6,134 | 1,544 | 30 | 297 |
+| The same between sites | 4,689 | 1,115 | 32 | 55 |
+| A liar in every group, with 19 kinds of lie | 7,775 | 1,428 | 37 | 12 |
+| Groups away for 30 s, and frozen clients | 4,369 | 761 | 13 | 148 |
+| A surge between sites | 28,880 | 8,925 | 1 | 0 |
+| The same, with liars and lost members | 31,691 | 12,050 | 12 | 41 |
+| An upgrade, with single faults | 4,876 | 879 | 20 | 61 |
+| An upgrade, with whole groups killed and cut off | 5,337 | 958 | 24 | 144 |
+| An upgrade in a surge | 67,269 | 10,181 | 1 | 36 |
+| **All** | **176,174** | **41,459** | **210** | **943** |
+| Through the HTTP API, with the older checker | 16,991 | 2,981 | 15 | |
+
+One other time limit was missed. In the third run three reads took 11 to 13 s, while the tester had other networks on the same cores. With the same seed and the cores to itself, the slowest read took 1.6 s.
+
+The longest lock in a surge was 6.3 s, and takers were served again within 10 s of each. In a surge, though, reads took about 10 s at the median, and cancels 2 to 3 s. Five cancels or cancel-alls of 300 got no answer in time between sites, and 23 of 241 during the upgrade, when a group's switch on the one core took about 10 s. Only groups that were themselves stopped or cut off kept locks past 10 s, for up to 38 s.
 
 ## What was found
 
-@FINDS@
+Each was then shown by a short script, more than once, and passed with its trigger left out.
+
+| Bug | Promise | How it was found |
+|---|---|---|
+| [A market order was priced from a watched book of any age](bugs/market-order-is-priced-from-an-old-watch.md), and sold 25% past the best bid | A market order keeps to its slippage | By freezing a client that had streams open |
+| [Behind a broker with no seat, one cut-off or censoring peer blocked every order and cancel](bugs/seatless-broker-keeps-a-session-at-a-bad-peer.md) | A group works with one faulty member | By reading how a session is relayed |
+| [The repeat of an edit failed while one listed broker was down](bugs/repeated-edit-needs-every-broker.md) | A repeat gets the first answer | By the recorded runs |
+| [FIX rejected eight of a basket of ten market orders](bugs/fix-basket-of-market-orders-is-rejected.md), between sites with no fault | They are rejected only if the book cannot be read in a second | By the runs' counts of rejections |
+
+The second and third came with Python's move onto the Rust client. The Python client from before that move passes both scripts. The recorded runs could not have found the first two, since no trader in them watched a book, or had only one broker.
 
 ## What the checker counts and does not fail
 
-- **A repeat of an answered action can be told `not_sent`,** in a surge or an outage. [The manual](../docs/retries.md#client-ids) says that this speaks of one attempt only. @NEVER@
-- **Beside a stalled group, in a surge or during the upgrade, an order can miss an offer that crosses it.** In the cases that were read, the book was down, where a gtc rests at once (D17), or a fill that later failed held the offer, which is [a known issue](bugs/order-passes-size-that-comes-back.md). Not all were read. So price and time were enforced only 10 s or more after such a fault, and with no sweep under way.
+- **A repeat of an answered action can be told `not_sent`,** in a surge or an outage. [The manual](../docs/retries.md#client-ids) says that this speaks of one attempt only. None was told `never_ran` in the six runs in which that was looked up.
+- **Beside a stalled group, in a surge or during the upgrade, an order can miss an offer that crosses it.** In the cases that were read, the book was down, where a gtc rests at once (D17), or a fill that later failed held the offer, which is [a known issue](bugs/order-passes-size-that-comes-back.md). Not all were read. In a surge with no other fault, two iocs got a price one step worse than a bid that stayed, which was not traced. The audit, which runs each book again, passed. So price and time were enforced only 10 s or more after such a fault, and with no sweep under way.
 - **An order passes lots that a waiting edit holds, at their own price,** as D12 allows.
 
 ## Mistakes of the check
@@ -80,4 +110,4 @@ The first surge ran with public accounts by mistake, so its stranger was served.
 - JavaScript, the page, CCXT, FIX market data and drop copies, and statements and exports.
 - Pruned history, full disks, added assets and markets, and partitions of over a minute.
 - Changed keys, which are [not in this release](1431-why-keys-are-not-in-format-7.md).
-- An upgrade with liars, sites or a surge, and old clients during it.
+- An upgrade with liars or between sites, and old clients during it.
