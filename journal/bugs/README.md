@@ -74,6 +74,7 @@ The file says which case is left.
 - [Retired keys could forge a sound group's part in an appeal (KB5)](kb5-retired-keys-forge-an-appeal.md)
 - [A very large commit was never served](large-commit-is-never-served.md)
 - [A new asset failed every granted key's calls over all assets](listing-fails-a-granted-keys-calls.md)
+- [A market order was priced from a watched book of any age](market-order-is-priced-from-an-old-watch.md)
 - [A new grant revived a cancel that its revocation had barred](new-grant-revives-a-cancel.md)
 - [One request of format 7 kept every older broker from serving its account](new-request-blinds-old-brokers.md)
 - [ops-absent-archive-skips-trades: an honest member denied history that it could not read](ops-absent-archive-skips-trades.md)
@@ -494,7 +495,6 @@ A file may still note a small limit of its fix.
 - [A race's losers were told that an offer had gone, and it stayed open](losers-told-gone-too-soon.md)
 - [A maker could call off an admitted edit](maker-calls-off-an-admitted-edit.md)
 - [`market open` said that it waited for a group that had decided](market-open-says-it-waits.md)
-- [A market order was priced from a watched book of any age](market-order-is-priced-from-an-old-watch.md)
 - [A market order's repeat is misjudged](market-orders-repeat-is-misjudged.md)
 - [A market stayed contended after a surge](market-stays-contended-after-a-surge.md)
 - [A match paired offers by price, whichever came first](match-pairs-by-price.md)

@@ -139,8 +139,9 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
       throw new Error("the book is out of reach, so the price cannot be checked. Nothing was sent");
     });
     if (atMarket && latest.best === null) throw new Error("there is nothing to trade with");
-    // A market order is signed with the worst price that was shown at the click, however the book has moved.
-    const preview = seen ?? latest;
+    // A market order is signed with the worst price that was shown at the click, unless the book now gives a tighter one.
+    const hasImproved = seen && (asked.side === "buy" ? 1 : -1) * (roughly(seen.price) - roughly(latest.price)) > 0;
+    const preview = seen && !hasImproved ? seen : latest;
     /** @type {NewOrder} */
     const signed = atMarket ? { market: asked.market, side: asked.side, fee: asked.fee, amount: preview.amount, price: preview.price, timeInForce: "ioc" } : asked;
     if (signal.aborted || !(await isMeant(client, asked, preview))) return;

@@ -235,6 +235,23 @@ test("a market order keeps to the worst price that was shown, though the book mo
   assert.equal(await tradesOf(client), 2);
 });
 
+test("a market order is not priced from a book that has fallen behind", async (context) => {
+  const alice = await clientOf(context, net, net.secret("alice"), { brokers: net.urls.slice(1, 4) });
+  await alice.cancelAllOrders();
+  await alice.createOrder({ market, side: "buy", amount: "0.1", price: "60000" });
+  const link = await relay(context, net.urls[1]);
+  const { page, client } = await customer(context, { brokers: [link.url] });
+  await write(page, "sell", "0.05");
+  await shows(page, "#preview", /Worst price\s*59,400/);
+  link.cut.down = true;
+  await alice.createOrder({ market, side: "buy", amount: "0.01", price: "80000" });
+  await page.click("#submit");
+  link.mend();
+  await notice(page, "at 80,000");
+  assert.equal(await tradesOf(client), 1);
+  await alice.cancelAllOrders();
+});
+
 test("Back stops an edit that still waits for the book", async (context) => {
   const { page, client } = await customer(context);
   const { id } = await client.createOrder({ market: "GOLD/EUR", side: "buy", amount: "1", price: "1900" });

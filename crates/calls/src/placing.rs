@@ -436,7 +436,11 @@ pub async fn preview_order(
     WhatIf { order: new, available }: WhatIf,
 ) -> Result<Preview> {
     let units: Arc<Units> = cx.market(&new.market, None).await?;
-    let levels = cx.seen_facing(&units, new.side).await?;
+    // The page signs a market order with its preview's price.
+    let levels = match new.price {
+        Some(_) => cx.seen_facing(&units, new.side).await?,
+        None => cx.facing(&units, new.side, limits::MAX_PAGE).await?,
+    };
     let Order { limit, fee, tif, .. } = new.order(&units, levels.first().copied())?;
     let (Limit { side, price, lots, .. }, best) = (limit, levels.first().map(|it| it.price));
     let (mut filled, mut value) = pricing::would_fill(&limit, &levels);
