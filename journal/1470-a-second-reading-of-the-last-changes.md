@@ -78,6 +78,35 @@ One promise is truly narrower. Python now uses only the first 16 URLs, so the ho
 
 An outside tester later found faults in the port that no test had shown, such as a repeated edit that fails while one broker is down. So the restored cases' passing is no proof that the port lost nothing.
 
+## After `179b9691`
+
+Another reader, who also wrote none of it, read the later changes to code, tests and checks, and the checker's change in `b6ab8c2c`. Nothing was compiled or run. **No fault test's limits, timing, load or seed were changed to make it pass.**
+
+| Change to a test or check | Verdict |
+|---|---|
+| "Books keep real time" beside a replay | Justified, as above. The recorder sets the flag that skips it, and other checks already go by that flag. |
+| The expected failure for a step in latency has 100 ms, where it had 50. | Justified. The fault grew, to the size at which it was found, and the bug stays listed. Nothing pins that 50 ms now passes. |
+| The audit's test of a folder that is absent | Stricter. It had demanded the false message. It now demands that of a folder with no history, and that an absent one hides no other group's loss. |
+| `status` beside two rebuilt members | Stricter: it must now succeed. |
+| [Longer beats between sites](1411-longer-beats-under-strain.md) | No test changed. But the form was chosen because two drills pass with it, and they fail by under 6% with its neighbours. So their passing says little about it. |
+| A helping thread on two cores | No test changed. Its results keep their order, and the caller never waits for a thread that has not begun. |
+
+In the clients' fixes, the reader found no way in which "don't know" becomes "no" or "safe to sign anew", or one peer's word becomes final.
+
+| Fix | What it rests on | What remains |
+|---|---|---|
+| The repeat of an edit | The ledger's answer on who holds the client id, and that action's request | Any refusal of that question counts as "nobody". The ledger then still judges the edit, so it cannot run twice. |
+| The claims on an offer | A certified fate, or a complete proof. Otherwise it searches as before. | |
+| An order's receipt | A certified fate or answer | For an order that has yet to arrive, Python raises `NotKept`, as it did, though nothing was deleted. A refused order that has a receipt gives it or none, by which read ends first. |
+| A broker with no seat moves a session | It only closes the socket. | A slow group, or one caller's repeats, also move sessions away from a healthy peer. |
+| One busy broker, and a new name | They only ask for longer. | |
+| `status` | A certified read | |
+| The audit's "cannot tell" | It still exits 1. | |
+| A market order's price | A read after the call. The page signs the tighter of that and what it showed. | A limit order's preview can still be old. |
+| A FIX basket | Verified reads | A price may be 1.25 s old at its order's turn, where the code had allowed 0.25 s. Its tests use made-up reads. |
+
+That reader also judged [the ports of the earlier testers' scripts](1450-the-earlier-testers-scripts.md#a-second-reading-of-the-ports), and put the losses above that a user can meet into the known issues.
+
 ## Not read
 
 The vectors, and about 75 of the 93 deleted Python tests, with the Rust tests that are said to cover them. Tests that are only new were mostly skimmed.

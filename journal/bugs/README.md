@@ -16,7 +16,7 @@ Nothing that matters has been fixed.
 - [An over-faulted sender can end any ask](false-sender-ends-an-ask.md)
 - [Close to capacity, a small fault has orders refused for as long as the load lasts](fault-near-capacity-has-orders-refused.md)
 - [Between sites a fill takes ten hops, where format 5 took eight](fill-takes-ten-hops.md)
-- [Four failures on a busy machine](four-sightings-on-a-busy-machine.md)
+- [Failures on a busy machine](four-sightings-on-a-busy-machine.md)
 - [A member that begins to hide its blocks stalls a spread group once](hidden-blocks-stall-a-spread-group.md)
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
