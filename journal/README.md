@@ -367,6 +367,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - [The baseline for format 7](baseline-7.md)
 - 1100 [Forty machines on the standard load](1100-forty-machines-on-the-standard-load.md)
 - 1352 [Forty machines under strain](1352-forty-machines-under-strain.md)
+- 1480 [The scenes, on format 7](1480-the-scenes.md)
 - 1490 [Format 7 on forty machines](1490-the-release-on-forty-machines.md)
 
 ## Clients, and what they verify
