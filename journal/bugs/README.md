@@ -37,6 +37,7 @@ Nothing that matters has been fixed.
 - [An ask that its owner's take has passed comes back in a cut](passed-ask-comes-back-in-a-cut.md)
 - [Piles of sweeps make too large a checkpoint](piles-of-sweeps-make-a-large-checkpoint.md)
 - [A file whose commit was pruned before format 5 stops verifying after one handover](pruned-before-format-5-stops-verifying.md)
+- [A read of a taker's order names no fill that is in doubt](read-of-a-taker-names-no-fill-in-doubt.md)
 - [A group that is cut off keeps its locks (KB16)](record-kb16-cut-off-keeps-locks.md)
 - [Retired keys of two groups deceive a new client in a partition](retired-keys-deceive-a-new-client.md)
 - [A broker with no seat does not serve the opening balances](seatless-broker-has-no-opening.md)
