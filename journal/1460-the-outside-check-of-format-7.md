@@ -2,7 +2,7 @@
 
 A tester who wrote none of the system listed what its goals and [its manual](../docs/promises.md) promise, recorded what clients sent and got back under faults, and held the record against each promise. The programs were unchanged, and ran as separate processes on four cores of a busy machine. The scripts are not in this repository.
 
-**No run showed a loss, a fork, a split fill or an action that ran twice.** On `61c892ed` the check found four bugs, all on the clients' side. One gave a wrong price, and one kept cancels from running.
+**No run showed a loss, a fork, a split fill or an action that ran twice.** On `61c892ed` the check found four bugs, all on the clients' side. One gave a wrong price, and one kept cancels from running. On `42ec0baf`, which has their fixes, three no longer showed, one was rarer, and a small fifth was found.
 
 ## How
 
@@ -48,6 +48,10 @@ One more run uses [the checker of format 5](461-the-outside-check-of-format-5.md
 
 ## The runs
 
+Actions are all that the groups admitted, so they include a flooding liar's.
+
+### Before the fixes
+
 On `61c892ed`, the checker made 4.7 million checks of about 60 kinds. The last column counts the edits that met the third bug below.
 
 | Run | Actions | Trades | Faults | Edits that failed or took over 10 s |
@@ -69,24 +73,61 @@ On `61c892ed`, the checker made 4.7 million checks of about 60 kinds. The last c
 
 One other time limit was missed. In the third run three reads took 11 to 13 s, while the tester had other networks on the same cores. With the same seed and the cores to itself, the slowest read took 1.6 s.
 
-The longest lock in a surge was 6.3 s, and takers were served again within 10 s of each. In a surge, though, reads took about 10 s at the median, and cancels 2 to 3 s. Five cancels or cancel-alls of 300 got no answer in time between sites, and 23 of 241 during the upgrade, when a group's switch on the one core took about 10 s. Only groups that were themselves stopped or cut off kept locks past 10 s, for up to 38 s.
+The longest lock in a surge was 6.3 s, and takers were served again within 10 s of each. In a surge, though, reads took about 10 s at the median, and cancels 2 to 3 s. Five cancels or cancel-alls of 300 got no answer in time between sites, and 23 of 241 during the upgrade, when a group's switch on the one core took about 10 s. Locks lasted past 10 s only while groups were stopped or cut off, for up to 38 s.
+
+### After the fixes
+
+On `42ec0baf`, the checker was unchanged, and made 5.9 million checks. Most runs drew new faults, and shared the cores with one or two others. One run is new.
+
+| Run | Actions | Trades | Faults | Flags |
+|---|---|---|---|---|
+| No fault | 4,282 | 981 | 0 | |
+| Short faults of all kinds, two at once | 6,088 | 1,288 | 24 | |
+| One faulty member in up to three groups, with handovers | 6,512 | 1,493 | 29 | |
+| The same between sites | 94,710 | 1,040 | 28 | |
+| A liar in every group | 7,865 | 1,336 | 36 | |
+| Groups away for 30 s, and frozen clients | 3,960 | 686 | 10 | |
+| A surge between sites | 26,732 | 8,544 | 1 | |
+| The same, with liars and lost members | 67,372 | 16,229 | 15 | One ioc traded 148 ms after its expiry. |
+| An upgrade, with single faults | 5,407 | 943 | 20 | |
+| An upgrade, with whole groups killed and cut off | 5,192 | 633 | 20 | One order was found by its client id, and later refused. |
+| An upgrade in a surge | 60,793 | 8,175 | 1 | |
+| Python with only a broker that has no seat, under faults | 4,921 | 978 | 20 | |
+| **All** | **293,834** | **42,326** | **204** | |
+| Through the HTTP API, with the older checker | 34,305 | 3,179 | 14 | |
+
+Neither flag is a broken promise. An ioc's expiry bounds only its admission (O11). The other order was in escrow and in doubt when it was read, but that read led to the fifth bug below.
+
+No edit failed as before. In the surges, reads still took 9 to 11 s at the median, and cancels about 3 s. Seven of 319 got no answer in time between sites, and 48 of 214 during the upgrade. One lock lasted 10.1 s in that run, where the checker excuses the upgrade.
+
+### After the last fix
+
+One more change then kept a lane of a broker's way from jamming. By reading, it changes only when a broker has room and when it probes. Two runs were repeated with it, and the others were not.
+
+| Run | Actions | Trades | Faults | Flags |
+|---|---|---|---|---|
+| Short faults of all kinds, with a flooding liar | 1,238,177 | 1,249 | 18 | |
+| A surge between sites, with liars and lost members | 34,416 | 10,981 | 11 | One ioc traded 271 ms after its expiry, as O11 allows. |
+
+In that surge reads took 10.7 s at the median, and cancels 2.3 s. Five cancels of 138 got no answer in time.
 
 ## What was found
 
 Each was then shown by a short script, more than once, and passed with its trigger left out.
 
-| Bug | Promise | How it was found |
-|---|---|---|
-| [A market order was priced from a watched book of any age](bugs/market-order-is-priced-from-an-old-watch.md), and sold 25% past the best bid | A market order keeps to its slippage | By freezing a client that had streams open |
-| [Behind a broker with no seat, one cut-off or censoring peer blocked every order and cancel](bugs/seatless-broker-keeps-a-session-at-a-bad-peer.md) | A group works with one faulty member | By reading how a session is relayed |
-| [The repeat of an edit failed while one listed broker was down](bugs/repeated-edit-needs-every-broker.md) | A repeat gets the first answer | By the recorded runs |
-| [FIX rejected eight of a basket of ten market orders](bugs/fix-basket-of-market-orders-is-rejected.md), between sites with no fault | They are rejected only if the book cannot be read in a second | By the runs' counts of rejections |
+| Bug | Promise | How it was found | Its script on `42ec0baf` |
+|---|---|---|---|
+| [A market order was priced from a watched book of any age](bugs/market-order-is-priced-from-an-old-watch.md), and sold 25% past the best bid | A market order keeps to its slippage | By freezing a client that had streams open | Passes |
+| [Behind a broker with no seat, one cut-off or censoring peer blocked every order and cancel](bugs/seatless-broker-keeps-a-session-at-a-bad-peer.md) | A group works with one faulty member | By reading how a session is relayed | Passes: the cancel takes 3 to 4 s |
+| [The repeat of an edit failed while one listed broker was down](bugs/repeated-edit-needs-every-broker.md) | A repeat gets the first answer | By the recorded runs | Passes |
+| [FIX rejected eight of a basket of ten market orders](bugs/fix-basket-of-market-orders-is-rejected.md), between sites with no fault | They are rejected only if the book cannot be read in a second | By the runs' counts of rejections | **Fails:** 2 of 30 are rejected, or 10 on shared cores |
+| [A read of a taker's order names no fill that is in doubt](bugs/read-of-a-taker-names-no-fill-in-doubt.md) | A read lists the undecided fills that it leaves out | By a flag in a recorded run | **Fails** |
 
-The second and third came with Python's move onto the Rust client. The Python client from before that move passes both scripts. The recorded runs could not have found the first two, since no trader in them watched a book, or had only one broker.
+The second, third and fifth came with Python's move onto the Rust client. The Python client from before that move passes their scripts. The first recorded runs could not have found the first two, since no trader in them watched a book, or had only one broker.
 
 ## What the checker counts and does not fail
 
-- **A repeat of an answered action can be told `not_sent`,** in a surge or an outage. [The manual](../docs/retries.md#client-ids) says that this speaks of one attempt only. None was told `never_ran` in the six runs in which that was looked up.
+- **A repeat of an answered action can be told `not_sent`,** in a surge or an outage. [The manual](../docs/retries.md#client-ids) says that this speaks of one attempt only. None was told `never_ran` in the six runs on `61c892ed` in which that was looked up.
 - **Beside a stalled group, in a surge or during the upgrade, an order can miss an offer that crosses it.** In the cases that were read, the book was down, where a gtc rests at once (D17), or a fill that later failed held the offer, which is [a known issue](bugs/order-passes-size-that-comes-back.md). Not all were read. In a surge with no other fault, two iocs got a price one step worse than a bid that stayed, which was not traced. The audit, which runs each book again, passed. So price and time were enforced only 10 s or more after such a fault, and with no sweep under way.
 - **An order passes lots that a waiting edit holds, at their own price,** as D12 allows.
 
