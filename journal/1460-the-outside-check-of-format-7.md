@@ -29,7 +29,7 @@ One more run uses [the checker of format 5](461-the-outside-check-of-format-5.md
 | No fill is worse than its limit | Against what the caller asked for. Nobody trades with themselves, and a post-only order never takes. No offer trades after its expiry, but for the hop of D14. |
 | A market order keeps to its slippage and cost | It is an ioc with a bounded limit, and its trades and fees stay within its cost. |
 | Nothing confirmed is lost, and a group signs one history | Every answer is in the history. The member that lied or lost its disk serves the same chain as another. The audit passes. |
-| An action runs once, and only as asked | No action in history lacks a call. One that was told that it never ran has not run by the end. |
+| An action runs once, and only as asked | No Python trader's order or transfer in history lacks a call. One that was told that it never ran has not run by the end. |
 | One attempt runs under a client id, and a repeat gets the first answer | Across clients, restarts, surges and the upgrade |
 | An answer tells all, and a refusal changes nothing | Its trades, status and sizes are the ledger's. Every escrowed order has an answer. |
 | Price, then time | An offer that had its answer before a taker was sent, and was still on offer after that taker's answer, is not passed. |
@@ -48,7 +48,7 @@ One more run uses [the checker of format 5](461-the-outside-check-of-format-5.md
 
 ## The runs
 
-Actions are all that the groups admitted, so they include a flooding liar's.
+Actions are all that the groups admitted, so they include what a liar sends as padding.
 
 ### Before the fixes
 
@@ -106,7 +106,7 @@ One more change then kept a lane of a broker's way from jamming. By reading, it 
 
 | Run | Actions | Trades | Faults | Flags |
 |---|---|---|---|---|
-| Short faults of all kinds, with a flooding liar | 1,238,177 | 1,249 | 18 | |
+| Short faults of all kinds. A liar sent all but 5,638 of the actions, as padding. | 1,238,177 | 1,249 | 18 | |
 | A surge between sites, with liars and lost members | 34,416 | 10,981 | 11 | One ioc traded 271 ms after its expiry, as O11 allows. |
 
 In that surge reads took 10.7 s at the median, and cancels 2.3 s. Five cancels of 138 got no answer in time.
