@@ -61,3 +61,5 @@ At 512 the share is 0.45 to 0.50 with it, and 0.47 to 0.56 without. Python's loo
 **A watch gave a trade from before its call.** `test_watches_miss_nothing_between_calls` failed in one whole run of two. A stream that was dated back by 1 ms or more had no heights, so it started by an estimate of the group's time, which errs early by a read's delay. Python now notes the client's heights when the program calls, and sends them with the stream. It asks the client's thread directly and waits, since a message through the calls' thread could be overtaken by a later commit, and the watch would then miss a trade. A client that has seen nothing yet still errs early.
 
 **A race in a test.** `test_an_order_that_is_turned_away_is_barred_unless_it_has_come_to_rest` sold to a bid that had only its receipt, and read the bid straight after the taker's answer. Both may be too soon, so it now waits for each.
+
+**That watch's test raced again.** In one whole run the public watch still gave the trade from before its call. A book publishes its trades up to 100 ms after they settle, so the balance had shown a trade that was not yet published. We inferred that from the rule, and did not trace it. The test now waits until the trade is published, and asserts the same.

@@ -704,6 +704,7 @@ A file may still note a small limit of its fix.
 - [The repeat of a payment with `--save` looked failed](repeat-with-save-fails.md)
 - [Repeats of large batches timed out](repeated-batches-time-out.md)
 - [The repeat of an edit failed while one listed broker was down](repeated-edit-needs-every-broker.md)
+- [A repeated read jammed all reads of one group at a broker](repeated-read-jams-a-brokers-questions.md)
 - [A call that repeated another's URL at once got its private answer](repeated-url-gets-anothers-answer.md)
 - [A replacement counted an offer that was only set aside as filled](replacement-counts-an-offer-set-aside.md)
 - [A funded order was refused while a replacement waited for a fill](replacement-promise-counts-held-size-twice.md)

@@ -136,6 +136,11 @@ async def test_watches_miss_nothing_between_calls(exchange: Any, liar: Liar) -> 
     old = await maker.create_order(MARKET, "limit", "sell", 0.3, 1000)
     await taker.create_market_buy_order(MARKET, 0.1)
     assert (await maker.fetch_balance())["BTC"]["used"] == 0.2
+    # A trade is published up to 100 ms after it has settled. A watch starts from what is published.
+    (first,) = await maker.fetch_my_trades(MARKET)
+    async with asyncio.timeout(60):
+        while first["id"] not in [trade["id"] for trade in await maker.fetch_trades(MARKET)]:
+            pass
     watches = (maker.watch_orders, maker.watch_my_trades, maker.watch_trades)
     waiting = [asyncio.ensure_future(watch(MARKET)) for watch in watches]
     await liar.until_asked("Subscribe", 2)

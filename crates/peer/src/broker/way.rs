@@ -27,6 +27,8 @@ const SILENCE: Micros = 1_500_000;
 const AFTERMATH: Micros = 2_500_000;
 /// The bounds of the gap between probes.
 const PROBE_GAPS: (Micros, Micros) = (250_000, 500_000);
+/// A line that no answer has made room for in this long gets a probe, though the group answers other lanes.
+const STUCK_AFTER: Micros = 1_000_000;
 
 /// Each kind of input has its own room, so none can shut another out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,12 +58,13 @@ impl Lane {
         }
     }
 
-    /// The lanes that a member's valve holds back no longer than this one.
+    /// The lanes that a member's valve holds back no longer than this one. Every answer passes questions,
+    /// whose small window a few repeats of one read would otherwise keep full.
     fn passes(self) -> &'static [Lane] {
         match self {
-            Lane::Cancels => &[Lane::Cancels],
+            Lane::Cancels => &[Lane::Cancels, Lane::Questions],
             Lane::SealedCancels | Lane::Takers => {
-                &[Lane::Cancels, Lane::SealedCancels, Lane::Takers]
+                &[Lane::Cancels, Lane::SealedCancels, Lane::Questions, Lane::Takers]
             }
             Lane::Questions | Lane::Orders => &Lane::ALL,
         }
@@ -81,6 +84,8 @@ pub struct Way<T> {
     lanes: [(Window, Line<SessionId, T>); Lane::ALL.len()],
     /// When the group last answered, or was first asked after answering all.
     heard_at: Micros,
+    /// The same for each lane, of the answers that pass it.
+    passed_at: [Micros; Lane::ALL.len()],
     /// When an answer last ended a long silence.
     back_at: Option<Micros>,
     probed_at: Micros,
@@ -97,6 +102,7 @@ impl<T> Default for Way<T> {
         Way {
             lanes: Lane::ALL.map(|lane| (Window::new(lane.terms()), Line::default())),
             heard_at: 0,
+            passed_at: [0; Lane::ALL.len()],
             back_at: None,
             probed_at: 0,
             held_at: [None; SEATS],
@@ -124,7 +130,11 @@ impl<T> Way<T> {
         if self.lanes.iter().all(|(window, _)| window.is_idle()) {
             self.heard_at = now;
         }
-        self.lanes[lane as usize].0.occupy(now, weight);
+        let window = &mut self.lanes[lane as usize].0;
+        if window.is_idle() {
+            self.passed_at[lane as usize] = now;
+        }
+        window.occupy(now, weight);
     }
 
     pub fn line(&mut self, lane: Lane) -> &mut Line<SessionId, T> {
@@ -141,7 +151,10 @@ impl<T> Way<T> {
         if now >= std::mem::replace(&mut self.heard_at, now) + SILENCE {
             self.back_at = Some(now);
         }
-        lane.passes().iter().for_each(|passed| self.lanes[*passed as usize].0.pass(sent, now));
+        for &passed in lane.passes() {
+            self.lanes[passed as usize].0.pass(sent, now);
+            self.passed_at[passed as usize] = now;
+        }
     }
 
     /// Notes the word of the route `by` that an input of `lane` and `weight` is being held back. One member
@@ -251,7 +264,10 @@ impl<T> Way<T> {
     pub fn takes_probe(&mut self, now: Micros) -> bool {
         let gap = self.probed_at.saturating_sub(self.heard_at);
         let due = self.heard_at.max(self.probed_at) + gap.clamp(PROBE_GAPS.0, PROBE_GAPS.1);
-        let is_due = self.waiting() > 0 && now >= due;
+        let is_stuck = self.lanes.iter().zip(self.passed_at).any(|((_, line), passed_at)| {
+            !line.is_empty() && now >= passed_at.max(self.probed_at) + STUCK_AFTER
+        });
+        let is_due = self.waiting() > 0 && now >= due || is_stuck;
         if is_due {
             self.probed_at = now;
         }

@@ -250,3 +250,26 @@ fn a_burst_of_500_at_a_quiet_broker_is_let_in_whole_near_or_far() {
         assert_eq!((model.run(3_000, 0, 100).0, model.refused), (500, 0), "{trip}");
     }
 }
+
+#[test]
+fn answers_to_other_lanes_free_the_room_of_reads_that_got_none() {
+    for other in [Lane::Cancels, Lane::Takers] {
+        let mut way = Way::<()>::default();
+        way.occupy(0, Lane::Questions, 1_000);
+        assert!(!way.is_open(MS, Lane::Questions));
+        way.answered((2 * MS, 20 * MS), other);
+        assert!(way.is_open(20 * MS, Lane::Questions), "{other:?}");
+    }
+}
+
+#[test]
+fn a_stuck_line_gets_a_probe_though_other_lanes_are_answered() {
+    let mut way = Way::<()>::default();
+    way.occupy(0, Lane::Orders, 1_000);
+    way.line(Lane::Orders).push(0, 1, (1, true), ());
+    let probed_at = (1..36).map(|turn| turn * 50 * MS).find(|&now| {
+        way.answered((now - MS, now), Lane::Cancels);
+        way.takes_probe(now)
+    });
+    assert_eq!(probed_at, Some(STUCK_AFTER));
+}
