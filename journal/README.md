@@ -369,6 +369,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1352 [Forty machines under strain](1352-forty-machines-under-strain.md)
 - 1480 [The scenes, on format 7](1480-the-scenes.md)
 - 1490 [Format 7 on forty machines](1490-the-release-on-forty-machines.md)
+- 1491 [The figures of format 5](1491-the-figures-of-format-5.md)
 
 ## Clients, and what they verify
 

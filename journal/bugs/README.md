@@ -10,6 +10,7 @@ Nothing that matters has been fixed.
 
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
+- [A cut, soon after another member's restart, stopped the busiest group](cut-after-a-restart-stops-the-hub.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [An edit holds behind an order that waits, and no instant exchange explains the race](edit-holds-behind-a-waiting-order.md)
 - [A failing sweep of a third home costs a seller its trade](failing-sweep-costs-a-seller-its-trade.md)
