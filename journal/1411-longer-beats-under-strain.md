@@ -31,4 +31,4 @@ So in a group with a round trip of 20 ms or more, two of the four are always gro
 | All but the hub's waves | 557, 630, 556 | Passes |
 | **The longest beat and the lazy gap** | Under 600 | Passes |
 
-That form had not run on real machines when this was written.
+[Entry 1490](1490-the-release-on-forty-machines.md#longer-beats) has every form's runs on real machines.

@@ -83,6 +83,18 @@ Prompt refusals were not paired with a build that lacks them. Runs that tip no l
 
 It won four pairs of six and lost two by little, so a peer on two cores now has it. The release build, with its renewed counts, was not alternated with a `timing` build. Its peers ran on 18.8 cores at the peak, and those of `timing` on 21 to 22.
 
+## A late fix, on a slow host
+
+[A fix to brokers](bugs/repeated-read-jams-a-brokers-questions.md) came after the release build was timed. So `timing` builds from before and after it ran on set Q, at the peak. By then the host of one of the hub's machines was taking much of its time, which is in brackets, in cores.
+
+| Before | After |
+|---|---|
+| | 1,503 / 3,482, 5% (0.65) |
+| 1,288 / 7,397, 27% (0.47) | 1,196 / 10,879, 55% (0.98) |
+| 985 / 9,372, 57% (0.95) | 1,116 / 5,472, 23% (0.90) |
+
+That shows neither a gain nor a loss from the fix. It does show that **one slow machine in the hub still tips the peak,** though the spare is meant to stand in. The release's three good runs had at most 0.05 taken from the hub's machines. One start of the surge's run failed, when a machine could not reach two others, and was repeated.
+
 ## Where the time goes
 
 The release's first run at the peak. Five hops are 200 ms.
@@ -118,6 +130,6 @@ Three quarters of the typical wait is the three commits, each at about twice its
 
 ## What stands in the way
 
-1. **The hub has little slack on two cores.** It carries the peak for 15 s, and not a pause, a surge or ten minutes with 2 million offers. [One relay for each site](1290-a-hubs-machine.md), or a split of its asset, are the ideas with a factor in them.
+1. **The hub has little slack on two cores.** It carries the peak for 15 s, and not with a slow machine, a pause, a surge or ten minutes with 2 million offers. [One relay for each site](1290-a-hubs-machine.md), or a split of its asset, are the ideas with a factor in them.
 2. **Fills past capacity fall,** to 0.8 of the peak's at twice the load. Refused orders are barred, and late fills abort.
 3. **One room is now worse than three sites,** since only spread groups have the longer beats. They were not tried in one room.
