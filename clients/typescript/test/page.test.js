@@ -206,8 +206,22 @@ test("while a group is down the page says so, cancels elsewhere, and follows an 
   await shows(page, "#network tr:has-text('EUR')", "Out of reach");
   await photograph(page, "group-down");
   thaw();
-  const end = await page.locator(".notice:is(.done, .failed)", { hasText: "Buy 0.020" }).innerText();
-  assert.equal(await tradesOf(client), end.includes("Filled 0.020") ? 1 : 0, end);
+  const end = await page.locator(".notice:is(.done, .failed)", { hasText: "Buy 0.020" }).locator("span").innerText();
+  context.diagnostic(end);
+  const placed = async () => (await client.fetchOrders({ market })).orders.filter((it) => it.amount === "0.020");
+  const [order, ...others] = await placed();
+  assert.deepEqual(others, []);
+  // The ledger decides which wordings are true. An order that rested across the book is then matched.
+  const first = order ? (await client.resolve({ id: order.id })).status : "never";
+  const rested = "0.020 went into the book.";
+  const truths = {
+    never: ["It never ran, and now never can. Nothing changed."],
+    filled: ["Filled 0.020 at 60,010."],
+    resting: order?.status === "filled" ? [rested, `${rested} It has since filled.`] : [rested],
+  };
+  assert.ok(truths[first].includes(end), `${end} But its answer is ${first}, and it is now ${order?.status}.`);
+  if (order) await until("it has filled", async () => (await placed())[0].status === "filled");
+  assert.equal(await tradesOf(client), order ? 1 : 0);
   await shows(page, "#connection", "Live");
 });
 
