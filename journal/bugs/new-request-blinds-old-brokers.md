@@ -1,6 +1,6 @@
 # One request of format 7 kept every older broker from serving its account
 
-**Partly fixed.** The wrong answers are gone. One read still fails, since released brokers cannot be changed.
+**Obsolete.** The wrong answers were fixed in 0.7.0, and one read still failed at brokers of 0.6.0. From format 8 on, a network of format 6 upgrades with a stop, so no such broker serves beside an upgraded group. The tests below went with that.
 
 **Found by** an independent test of the upgrade from format 6, on real peers.
 

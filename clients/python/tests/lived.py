@@ -25,7 +25,7 @@ class Lived(Founded):
         reserve = run("key", "new", "--key", folder / "reserve.key").strip()
         issued = f'symbol = "EUR"\nreserve = "{reserve}"\n'
         spec = "test_network = true\n" + SPEC.replace('symbol = "EUR"\n', issued)
-        released = Path(BINARY).with_name("harbourline-released")
+        released = Path(BINARY).with_name("harbourline-format-7")
         super().__init__(folder, spec, released, f"{PAGE_ACCOUNT},EUR,100\n{reserve},EUR,90000\n")
         for member in self.members:
             keep_little(member)

@@ -1,4 +1,4 @@
-"""A group of format 6 answers a cancel or reduction of a retry with the id of its first try."""
+"""A cancel or reduction by a retry's id reaches the first try, in a group of the last format."""
 
 from conftest import NewTrader
 from test_founded import MARKET

@@ -3,13 +3,11 @@
 import json
 import time
 from collections.abc import Iterator
-from functools import partial
 from pathlib import Path
 
 import aiohttp
 import pytest
 from conftest import BINARY, NewTrader, run
-from liar import lying
 from test_founded import MARKET, Founded
 from test_own_offers import key_file
 
@@ -19,7 +17,7 @@ import harbourline as hl
 @pytest.fixture(scope="module")
 def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
     """Only GOLD's group, which is the last, has yet to upgrade."""
-    program = Path(BINARY).with_name("harbourline-released")
+    program = Path(BINARY).with_name("harbourline-format-7")
     network = Founded(tmp_path_factory.mktemp("staggered"), program=program)
     try:
         network.start(network.members)
@@ -35,7 +33,7 @@ def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
 def has_upgraded(member: Path) -> bool:
     said = run("status", "--local", "--config", member / "node.toml", check=False)
     status = json.loads(said)["peer"] if said else None
-    return bool(status and status["versions"]["rules"] == 7 and status["ready"])
+    return bool(status and status["versions"]["rules"] == 8 and status["ready"])
 
 
 async def test_old_brokers_still_serve_a_maker_that_quotes(dev: Founded, trader: NewTrader) -> None:
@@ -55,21 +53,16 @@ async def inheriting_order(maker: hl.Client) -> hl.Order:
     return new
 
 
-async def test_what_old_brokers_cannot_read_is_not_denied(dev: Founded, trader: NewTrader) -> None:
+async def test_old_brokers_serve_an_order_that_inherits(dev: Founded, trader: NewTrader) -> None:
     maker = await trader(dev.urls[:4])
-    key, new = maker._key, await inheriting_order(maker)
-    async with hl.Client(dev.network, dev.urls[8:], key, timeout=10) as reader:
-        for read in (partial(reader.prove, "limit"), reader.fetch_receipt):
-            with pytest.raises(hl.Unavailable) as raised:
-                await read(new.id)
-            assert not isinstance(raised.value, hl.NotKept), raised.value
-    async with hl.Client(dev.network, [*dev.urls[8:], dev.urls[4]], key) as reader:
+    new = await inheriting_order(maker)
+    async with hl.Client(dev.network, dev.urls[8:], maker._key, timeout=10) as reader:
         assert (await reader.prove("limit", new.id)).holds
-    async with hl.Client(dev.network, [*dev.urls[8:], dev.urls[4]], key) as reader:
+        assert await reader.fetch_receipt(new.id)
         assert new.id in [it.id for it in await reader.fetch_orders(MARKET)]
 
 
-async def test_nor_is_it_denied_over_bare_http(
+async def test_they_serve_it_over_bare_http(
     dev: Founded, trader: NewTrader, tmp_path: Path
 ) -> None:
     maker = await trader(dev.urls[:4])
@@ -80,24 +73,4 @@ async def test_nor_is_it_denied_over_bare_http(
     shown = {"Authorization": "Harbourline " + run("pass", f"GOLD/{seat}", *signer).strip()}
     url = f"{dev.urls[8]}/v1/actions/{edit.id}/request"
     async with aiohttp.request("GET", url, headers=shown) as answer:
-        assert (await answer.json())["error"]["code"] == "overloaded"
-
-
-@pytest.mark.xfail(strict=True, raises=hl.Unavailable, reason="they cannot decode its request")
-async def test_known_issue_old_brokers_serve_an_order_that_inherits(
-    dev: Founded, trader: NewTrader
-) -> None:
-    maker = await trader(dev.urls[:4])
-    new = await inheriting_order(maker)
-    async with hl.Client(dev.network, dev.urls[8:], maker._key, timeout=5) as reader:
-        assert new.id in [it.id for it in await reader.fetch_orders(MARKET)]
-
-
-@pytest.mark.parametrize("assets", [None, ["BTC"]])
-async def test_an_arming_beside_format_6_says_whether_it_covers_an_asset_that_joins(
-    dev: Founded, trader: NewTrader, assets: list[str] | None
-) -> None:
-    async with lying(dev.urls[0]) as proxy:
-        await (await trader([proxy.url])).cancel_all_orders_after(600_000, assets)
-    armings = [it.body["request"] for it in proxy.calls("request")]
-    assert {[65535, 0] in it["seen"] for it in armings} == {assets is None}
+        assert answer.status == 200, await answer.text()

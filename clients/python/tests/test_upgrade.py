@@ -13,7 +13,7 @@ from test_founded import MARKET, Founded
 
 @pytest.fixture(scope="module")
 def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
-    program = Path(BINARY).with_name("harbourline-released")
+    program = Path(BINARY).with_name("harbourline-format-7")
     network = Founded(tmp_path_factory.mktemp("upgrade"), program=program)
     try:
         network.start(network.members)
@@ -40,7 +40,6 @@ async def test_before_it_ccxt_still_edits_and_cancels_by_name(
 
 async def test_a_client_trades_before_and_after_an_upgrade(dev: Founded, trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
-    # Format 6 knows neither a quote's mark nor that of a switch for all assets.
     await maker.cancel_all_orders_after(600_000)
     await (await trader(seal=True)).cancel_all_orders_after(600_000)
     maker.quotes = True

@@ -37,7 +37,7 @@ pub use handle::Handle;
 pub use mimalloc::MiMalloc as Allocator;
 pub use process::abort_on_panic;
 pub use seats::{AssetFile, listen_address_for, load_genesis, load_opening, parse_seat, seat_name};
-pub use upgrade::{FIRST_TO_EXPORT, exporter_of, format_of_program};
+pub use upgrade::format_of_program;
 
 use admin::Fault;
 use anyhow::{Context, Result, bail, ensure};

@@ -2,18 +2,13 @@
 
 use crate::approve::{GAP, TIMEOUT};
 use anyhow::{Context, Result, ensure};
-use harbourline_node::{Config, FIRST_TO_EXPORT, admin, exporter_of, format_of_program};
+use harbourline_node::{Config, admin, format_of_program};
 use harbourline_store::{Room, Upgrade, format_of};
 use harbourline_types::{AT_ONCE, Millis, Rules, SEATS};
 use jiff::Timestamp;
-use std::fs::File;
-use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
-
-/// Its release cannot export all that the next needs, so another program is staged for that (V5).
-const EXPORTED_AGAIN: Rules = Rules(6);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,12 +33,9 @@ pub fn run(args: Args) -> Result<String> {
     let upgrade = Upgrade::after(&data, found);
     let next = upgrade.format();
     ensure!(
-        found >= FIRST_TO_EXPORT
-            && admin::status_as_json(&data)
-                .ok()
-                .is_none_or(|it| it["peer"].get("upgrade").is_some()),
-        "this peer's program cannot switch by itself; run the peer as `harbourline-format-4 node` \
-         first, or stop all peers and start them with the new program"
+        found >= Rules::PREVIOUS,
+        "this peer is of format {found}, which cannot switch to this release while it runs; stop all \
+         peers and start them with the new program"
     );
     ensure!(!upgrade.is_signed(), "the group has already upgraded to format {next}");
     let owner = |path: &Path| path.metadata().map(|it| it.uid()).ok();
@@ -56,14 +48,7 @@ pub fn run(args: Args) -> Result<String> {
         upgrade.withdraw()?;
         return await_withdrawal(&data, &upgrade).map(|()| "Nothing is staged.".into());
     };
-    let exporter = (found == EXPORTED_AGAIN).then(|| exporter_of(found)).transpose();
-    let exporter = exporter.with_context(|| format!("this peer is of format {found}"))?;
-    // A script runs an installed program, which has that beside it.
-    let exporter = exporter.filter(|_| !is_script(&program));
-    let size_of = |file: &PathBuf| {
-        file.metadata().map(|found| found.len()).with_context(|| file.display().to_string())
-    };
-    let size: u64 = exporter.iter().chain([&program]).map(size_of).sum::<Result<_>>()?;
+    let size = program.metadata().with_context(|| program.display().to_string())?.len();
     let [room, _] = Room::at(&data)?;
     ensure!(
         room.may_hold(size.saturating_mul(2)),
@@ -72,7 +57,7 @@ pub fn run(args: Args) -> Result<String> {
     );
     let time = Millis::try_from(at.as_millisecond()).ok().filter(|time| *time != AT_ONCE);
     let time = time.context("the time must be after 1970")?;
-    upgrade.stage((&program, time), exporter.as_deref(), |copy| {
+    upgrade.stage(&program, time, |copy| {
         let its = format_of_program(copy).with_context(|| program.display().to_string())?;
         ensure!(
             its == next,
@@ -83,16 +68,10 @@ pub fn run(args: Args) -> Result<String> {
         Ok(())
     })?;
     let when = if at <= Timestamp::now() { ", which has passed" } else { "" };
-    let asker = if found == FIRST_TO_EXPORT { "harbourline-format-4" } else { "harbourline" };
     Ok(format!(
         "Staged format {next} for {at}{when}.\nThe group switches once three members have staged \
-         that time. `{asker} status` shows who has."
+         that time. `harbourline status` shows who has."
     ))
-}
-
-fn is_script(program: &Path) -> bool {
-    let mut start = [0; 2];
-    File::open(program).and_then(|mut file| file.read_exact(&mut start)).is_ok() && start == *b"#!"
 }
 
 /// The group goes by the last word that it has ordered, whatever the member's disk says.

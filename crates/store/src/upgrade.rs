@@ -5,7 +5,6 @@
 //! | Path | Holds |
 //! |---|---|
 //! | `program` | The staged program. |
-//! | `harbourline-format-6` | Beside it, the program that exports a directory of format 6. |
 //! | `time` | When to switch, in milliseconds since 1970. It is empty once that is withdrawn. |
 //! | `checkpoints/` | This member's rows, as a checkpoint with no manifest, until format N takes them. |
 //! | `signed` | The group's signed export. From then on the directory is format N's. |
@@ -76,28 +75,14 @@ impl Upgrade {
         files::make_directory(&self.directory)
     }
 
-    /// Copies `program` here, and keeps the copy only if `check` accepts it. The `exporter` that it needs
-    /// comes first.
+    /// Copies `program` here, and keeps the copy only if `check` accepts it.
     pub fn stage<E: From<crate::StoreError>>(
         &self,
-        (program, time): (&Path, Millis),
-        exporter: Option<&Path>,
+        program: &Path,
+        time: Millis,
         check: impl FnOnce(&Path) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
         self.name()?;
-        if let Some((exporter, name)) = exporter.zip(exporter.and_then(Path::file_name)) {
-            self.keep_copy::<E>(exporter, &self.directory.join(name), |_| Ok(()))?;
-        }
-        self.keep_copy(program, &self.program(), check)?;
-        Ok(files::replace(&self.directory.join(TIME), [Ok(format!("{time}\n"))])?)
-    }
-
-    fn keep_copy<E: From<crate::StoreError>>(
-        &self,
-        program: &Path,
-        to: &Path,
-        check: impl FnOnce(&Path) -> std::result::Result<(), E>,
-    ) -> std::result::Result<(), E> {
         let copy = self.directory.join("unchecked");
         let copy_and_check = || {
             let mut source = File::open(program).at(program)?;
@@ -110,7 +95,8 @@ impl Upgrade {
             check(&copy)
         };
         copy_and_check().inspect_err(|_| drop(fs::remove_file(&copy)))?;
-        Ok(files::rename(&copy, to)?)
+        files::rename(&copy, &self.program())?;
+        Ok(files::replace(&self.directory.join(TIME), [Ok(format!("{time}\n"))])?)
     }
 
     /// The program stays, since the group may have begun without this member's word.

@@ -120,14 +120,6 @@ impl Request {
                 older.push(*number, action.clone(), needed(at).cloned());
             }
         }
-        // Its group may have upgraded, though its broker or another group has not.
-        let armings = self.actions.iter().enumerate().filter_map(|(at, (_, action))| {
-            let is_arming = matches!(action, Action::CancelAllAfter { after_ms: Some(_) });
-            is_arming.then(|| self.extras_of(at).is_for_all_assets())
-        });
-        if armings.reduce(|all, next| all && next) == Some(true) {
-            older.seen = older.seen.for_all_assets();
-        }
         older
     }
 }

@@ -139,10 +139,6 @@ impl Seen {
         self.0.last() == Some(&ALL_ASSETS)
     }
 
-    pub(crate) fn for_all_assets(&self) -> Seen {
-        self.0.iter().copied().chain([ALL_ASSETS]).collect()
-    }
-
     /// How many heights and marks it lists.
     pub fn groups(&self) -> usize {
         self.0.len()

@@ -4,16 +4,15 @@
 use serde::{Deserialize, Serialize};
 
 /// The format that this build runs. The feature makes a stand-in for the next release, to test upgrades.
-const FORMAT: u8 = if cfg!(feature = "next-format") { 8 } else { 7 };
+const FORMAT: u8 = if cfg!(feature = "next-format") { 9 } else { 8 };
 
-/// The version of the messages, which peers and clients must share. Formats 5 to 7 have the same, so
+/// The version of the messages, which peers and clients must share. Formats 5 to 8 have the same, so
 /// what passes between groups or to clients may only gain variants. Mates must also share their rules.
 pub const WIRE: u16 = 5;
 /// The layout of a data directory. An older one is left to its own format's program (V5).
 pub const DISK: u16 = FORMAT as u16;
 
 /// This build's release and versions, as `--version` shows them. Earlier programs read the last.
-/// Release 0.6.0 cannot, and so does not stage this program without the one that it needs (V5).
 pub fn summary() -> String {
     format!("{} (wire {WIRE}, format {FORMAT})", env!("CARGO_PKG_VERSION"))
 }

@@ -253,6 +253,7 @@ fn each_releases_disks_need_only_their_own_formats_program() {
         (("dd38be1", 4), 17409, tape),
         (("e491091", 4), 17606, tape),
         (("d29a487", 5), 17609, trade_on_with_a_joined_asset),
+        (("05e49989", 6), 17618, trade_on_with_a_joined_asset),
     ] {
         let mut stored = Stored::unpack_original(release, port);
         stored.launch("");
@@ -281,15 +282,20 @@ fn what_d29a487_stored_opens_whole_with_its_joined_asset_and_halted_market() {
 
 #[test]
 fn what_05e49989_stored_opens_whole_with_its_joined_asset_and_halted_market() {
-    let mut stored = Stored::unpack_original(("05e49989", 6), 17618);
+    trade_on_with_a_joined_asset(Stored { has_tape: true, ..Stored::start("05e49989", 17618) });
+}
+
+#[test]
+fn what_325c7de0_stored_opens_whole_with_its_joined_asset_and_halted_market() {
+    let mut stored = Stored::unpack_original(("325c7de0", 7), 17627);
     stored.launch("");
     stored.await_all();
     trade_on_with_a_joined_asset(stored);
 }
 
 #[test]
-fn what_05e49989_stored_opens_whole_through_crashes() {
-    let mut stored = Stored::unpack_original(("05e49989", 6), 17618);
+fn what_325c7de0_stored_opens_whole_through_crashes() {
+    let mut stored = Stored::unpack_original(("325c7de0", 7), 17627);
     stored.launch_through_crashes(|upgrade| upgrade.join("signed").exists());
     trade_on_with_a_joined_asset(stored);
 }
@@ -319,7 +325,7 @@ fn a_group_that_starts_after_the_others_have_upgraded_follows_and_ends_its_fill(
     for asset in ["EUR", "GOLD"] {
         stored.launch(asset);
     }
-    ["EUR", "GOLD"].into_iter().for_each(|asset| stored.await_format(asset, 7));
+    ["EUR", "GOLD"].into_iter().for_each(|asset| stored.await_format(asset, Rules::NEWEST.0));
     stored.launch("BTC");
     stored.await_all();
     trade_on_with_three_assets(stored);
@@ -327,13 +333,17 @@ fn a_group_that_starts_after_the_others_have_upgraded_follows_and_ends_its_fill(
 
 #[test]
 fn a_damaged_label_and_a_config_with_later_settings_bar_no_upgrade() {
-    open_with_a_damaged_label(&[(("05e49989", 6), 17618)]);
+    open_with_a_damaged_label(&[(("325c7de0", 7), 17627)]);
 }
 
 #[test]
 #[ignore = "needs older formats' programs"]
 fn a_damaged_label_and_a_config_with_later_settings_bar_no_upgrade_of_older_disks() {
-    open_with_a_damaged_label(&[(("e491091", 4), 17606), (("d29a487", 5), 17609)]);
+    open_with_a_damaged_label(&[
+        (("e491091", 4), 17606),
+        (("d29a487", 5), 17609),
+        (("05e49989", 6), 17618),
+    ]);
 }
 
 fn open_with_a_damaged_label(releases: &[((&str, u8), u16)]) {

@@ -2,15 +2,13 @@
 
 use super::rig::{Programs, Rig, everyone, members};
 use crate::*;
-use harbourline_client::{Client, Config, Error, Options, SubmitError, Trader};
-use harbourline_types::{
-    Action, Extra, GroupId, Limit, NamedOrder, Order, PeerId, Reason, Request, Side, TimeInForce,
-};
+use harbourline_client::{Client, Config, Options, Trader};
+use harbourline_types::{Action, GroupId, Limit, NamedOrder, Order, PeerId, Side, TimeInForce};
 
 const BTC: GroupId = GroupId(0);
 
 #[tokio::test]
-async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_cancel() {
+async fn every_kind_of_request_runs_before_during_and_after_an_upgrade() {
     let rig = Rig::start(Programs::from_the_last_format(), 17641);
     let genesis = harbourline_node::load_genesis(&rig.network.path("genesis.json")).unwrap();
     let limit = genesis.parse_limit("BTC/EUR", Side::Sell, "0.001", "70000").unwrap();
@@ -22,47 +20,28 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
         let config = Config { brokers: vec![PeerId(broker)], ..Config::default() };
         Client::connect(genesis.clone(), config).unwrap().with_timeout(Duration::from_secs(10))
     };
-    // Says whether the mark reached the ledger.
-    let quotes_and_cancels = async |client: &Client| {
-        let quote =
-            client.act(&maker, place.clone(), Options { quote: true, ..Options::default() });
-        let quote = quote.await.unwrap();
-        client.cancel(&maker, quote.id).await.unwrap();
-        let commit = client.commits(BTC, quote.at.height, 1).await.unwrap().remove(0);
+    // Gives the request as the ledger has it.
+    let run = async |client: &Client, action: Action, options: Options| {
+        let answer = client.act(&maker, action, options).await.unwrap();
+        let commit = client.commits(BTC, answer.at.height, 1).await.unwrap().remove(0);
         let mut requests = commit.records().iter().filter_map(|(_, record)| record.request());
-        requests.any(|signed| signed.request.extras_of(0).is_quote())
+        requests.find(|signed| signed.request.id_at(0) == answer.id).unwrap().request.clone()
     };
-    let arms_for_all_assets = async |client: &Client| {
+    let runs_every_kind = async |client: &Client, name: &str| {
+        let client_id = name.parse().ok();
+        let quote =
+            run(client, place.clone(), Options { quote: true, client_id, ..Options::default() })
+                .await;
+        assert!(quote.extras_of(0).is_quote());
+        let order = NamedOrder::new(name.parse().unwrap(), Some(limit.market)).into();
+        client.act(&maker, Action::CancelNamed { order }, Options::in_group(BTC)).await.unwrap();
+        assert_eq!(client.open_order(quote.id_at(0)).await.unwrap(), None);
         let arming = Action::CancelAllAfter { after_ms: Some(3_600_000) };
         let options = Options { all_assets: true, ..Options::in_group(BTC) };
-        let at = client.act(&maker, arming, options).await.unwrap().at;
-        let commit = client.commits(BTC, at.height, 1).await.unwrap().remove(0);
-        let mut requests = commit.records().iter().filter_map(|(_, record)| record.request());
-        requests.any(|signed| signed.request.seen.is_for_all_assets())
+        assert!(run(client, arming, options).await.extras_of(0).is_for_all_assets());
     };
     let (own, other) = (through(0), through(8));
-    assert!(arms_for_all_assets(&own).await);
-    assert!(!quotes_and_cancels(&own).await);
-
-    // Nobody here can sign this one again.
-    let stamp = own.stamp(BTC).await.unwrap();
-    let mut request = Request::new(key.public(), BTC, stamp.time + 10_000, Vec::new());
-    request.push(1, place.clone(), [Extra::Quote]);
-    (request.seen, request.stamp) = (own.seen(&request).await.unwrap(), Some(stamp));
-    let signed = request.sign(genesis.id(), &key).into();
-    let sent = own.send_signed_with(signed, Options::default()).await.unwrap().remove(0);
-    assert!(matches!(sent.answer().await, Err(Error::Invalid(SubmitError::NotUpgraded))));
-
-    // These share a request, and the second must still run.
-    let by_name = Action::CancelNamed {
-        order: NamedOrder::new("none".parse().unwrap(), Some(limit.market)).into(),
-    };
-    let resting = own.act(&maker, place.clone(), Options::default()).await.unwrap().id;
-    let ends = [by_name.clone(), Action::Cancel { order: resting }];
-    let sent = own.send(&maker, ends.map(|it| (it, Options::in_group(BTC))).into()).await.unwrap();
-    let [too_new, plain] = <[_; 2]>::try_from(sent).ok().unwrap().map(|it| it.unwrap().answer());
-    assert!(matches!(too_new.await, Err(Error::Invalid(SubmitError::NotUpgraded))));
-    plain.await.unwrap();
+    runs_every_kind(&own, "before").await;
 
     // A retry's id takes back the first try: any client's if it has arrived, and else its sender's.
     for (name, arrives) in [(1, true), (2, false)] {
@@ -89,33 +68,15 @@ async fn what_a_format_cannot_decode_is_left_off_or_refused_and_holds_up_no_canc
     assert!(own.open_order(first).await.unwrap().is_some());
 
     upgrade_btc(&rig);
-    assert!(!quotes_and_cancels(&other).await, "its broker is of the format before");
-    // An old broker offers no new locks. So this goes through one of the group's own members only if
-    // the client happens to have asked a new one too. Either way it ends at once, and truly.
-    match other.act(&maker, by_name.clone(), Options::in_group(BTC)).await {
-        Err(Error::Refused { reason, .. }) => assert_eq!(reason, Reason::UnknownClientId),
-        unsent => assert!(matches!(unsent, Err(Error::Invalid(SubmitError::NotUpgraded)))),
-    }
-    let deadline = Instant::now() + PATIENCE;
-    while !matches!(
-        own.act(&maker, by_name.clone(), Options::in_group(BTC)).await,
-        Err(Error::Refused { reason: Reason::UnknownClientId, .. })
-    ) {
-        assert!(Instant::now() < deadline, "a running client never hears of the upgrade");
-    }
-    assert!(!quotes_and_cancels(&own).await, "other groups' brokers could not read it");
-    assert!(arms_for_all_assets(&own).await);
-
+    runs_every_kind(&other, "old broker").await;
+    runs_every_kind(&own, "new broker").await;
     rig.stage(&everyone()[4..], 0);
     rig.await_ready(&rig.programs.new, [4; 4]);
-    let deadline = Instant::now() + PATIENCE;
-    while !quotes_and_cancels(&own).await {
-        assert!(Instant::now() < deadline, "a running client never hears of the last upgrade");
-    }
+    runs_every_kind(&own, "after").await;
 }
 
 #[tokio::test]
-async fn history_that_an_older_broker_cannot_read_is_had_from_its_group() {
+async fn an_older_broker_serves_the_history_of_an_upgraded_group() {
     let rig = Rig::start(Programs::from_the_last_format(), 17642);
     upgrade_btc(&rig);
     let genesis = harbourline_node::load_genesis(&rig.network.path("genesis.json")).unwrap();
@@ -150,7 +111,7 @@ fn upgrade_btc(rig: &Rig) {
     rig.stage(&early, 0);
     for name in &early {
         eventually("BTC to upgrade", || {
-            rig.status(name).filter(|it| it["versions"]["rules"] == 7 && it["ready"] == true)
+            rig.status(name).filter(|it| it["versions"]["rules"] == 8 && it["ready"] == true)
         });
     }
 }

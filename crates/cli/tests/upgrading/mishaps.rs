@@ -10,9 +10,9 @@ fn each_upgrade() -> [Programs; 2] {
 
 /// Installs the new program with the old one beside it, and gives the new.
 fn install(rig: &Rig) -> PathBuf {
-    let Programs { new, exporter, formats, .. } = &rig.programs;
+    let Programs { old, new, formats } = &rig.programs;
     let beside = rig.network.path(&format!("harbourline-format-{}", formats[0]));
-    std::os::unix::fs::symlink(exporter, beside).unwrap();
+    std::os::unix::fs::symlink(old, beside).unwrap();
     // A file that this process has just written could be busy, since its other threads fork.
     let installed = rig.network.path("harbourline");
     assert!(Command::new("cp").args([new, &installed]).status().unwrap().success());
@@ -96,7 +96,7 @@ fn beside_a_member_that_is_down_no_seat_goes_to_a_peer_of_another_format() {
         format!("member approve BTC-4/member.json --seat BTC/{seat} --config BTC-{by}/node.toml")
     };
     (0..2).for_each(|by| drop(rig.network.ok(&approval(by))));
-    rig.network.fails(&approval(2), "it runs format 6, and the group format 7");
+    rig.network.fails(&approval(2), "it runs format 7, and the group format 8");
 }
 
 #[test]
@@ -204,9 +204,9 @@ fn a_wiped_member_whose_mates_are_down_takes_their_format_when_they_return() {
 }
 
 #[test]
-fn a_copy_of_the_last_release_is_not_taken_for_its_exporter() {
-    let programs = Programs::from_the_last_format();
-    let mut rig = Rig::start(Programs { exporter: programs.old.clone(), ..programs }, 17623);
+fn a_program_of_another_format_is_not_taken_for_the_exporter() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17623);
+    rig.programs.old = BINARY.into();
     let installed = install(&rig);
     rig.kill(&["BTC-0".to_owned()]);
     rig.start_with(&installed, "BTC-0");

@@ -29,12 +29,6 @@ fn this_format_takes_over_through_a_power_cut_at_each_step() {
     upgrade_through_power_cuts(Rig::start(Programs::from_the_last_format(), 17603));
 }
 
-/// The release's export is made again, by a program that has its own steps (V5).
-#[test]
-fn this_format_takes_over_through_a_power_cut_at_each_step_of_its_exporter() {
-    upgrade_through_power_cuts(Rig::start(Programs::from_format(6), 17619));
-}
-
 #[test]
 fn the_next_format_takes_over_through_a_power_cut_at_each_step() {
     upgrade_through_power_cuts(Rig::start(Programs::to_the_next_format(), 17604));
@@ -151,7 +145,6 @@ fn upgrade_through_power_cuts(mut rig: Rig) {
     eur.sort_by_key(|name| !has_signed(&rig, name));
     for name in eur[1..].iter().filter(|name| has_signed(&rig, name)) {
         fs::remove_file(rig.file(name, "signed")).unwrap();
-        _ = fs::remove_file(rig.file(name, "whole"));
     }
     eur[..3].iter().for_each(|name| rig.start_old(name));
     as_soon_as("GOLD to sign", || gold.iter().any(|it| rig.file(it, "signed").exists()));
@@ -174,33 +167,6 @@ fn upgrade_through_power_cuts(mut rig: Rig) {
 }
 
 #[test]
-fn a_faulty_member_cannot_pass_off_the_last_releases_own_export() {
-    let mut rig = Rig::start(Programs::from_the_last_format(), 17643);
-    let btc = members("BTC");
-    let late = &btc[3];
-    rig.kill(&btc[3..]);
-    File::create(rig.network.path("hold")).unwrap();
-    rig.stage(&btc[..3], 0);
-    let (liar, short) = eventually("the release to hand over", || {
-        let signed = |name| fs::read(rig.file(name, "signed")).ok().filter(|it| !it.is_empty());
-        btc.iter().find_map(|name| Some((name, signed(name)?)))
-    });
-    // Its mates stay between the two programs, so only its word is to be had.
-    rig.kill(&btc[..3]);
-    File::create(rig.file(liar, "whole")).unwrap();
-    rig.start_with(&rig.programs.new.clone(), liar);
-    eventually("the liar to show that export", || {
-        rig.status(liar).filter(|it| {
-            it["versions"]["rules"] == 7 && it["upgrade"]["began_with"] == Value::from(&short[..])
-        })
-    });
-    let ask = format!("node --ask-mates --config {late}/node.toml");
-    let asked = Command::new(BINARY).args(ask.split(' ')).current_dir(rig.root()).output().unwrap();
-    assert!(String::from_utf8_lossy(&asked.stderr).contains("has not upgraded"), "{asked:?}");
-    assert_eq!(rig.status(liar).unwrap()["height"], 0, "it has taken the short rows");
-}
-
-#[test]
 fn only_a_program_of_the_next_format_can_be_staged() {
     let mut network = Network::found(17605);
     let stage = |network: &Network, program: &str, time: &str| {
@@ -213,7 +179,7 @@ fn only_a_program_of_the_next_format_can_be_staged() {
     eventually("the peer to start", || network.run("status --local --config BTC-0/node.toml").ok());
     File::create(network.path("huge")).unwrap().set_len(15 << 40).unwrap();
     for (program, time, words) in [
-        (BINARY, time, "is of format 7, and this peer's format 7 can upgrade only to 8"),
+        (BINARY, time, "is of format 8, and this peer's format 8 can upgrade only to 9"),
         ("/bin/true", time, "not a Harbourline program"),
         ("genesis.json", time, "genesis.json"),
         ("absent", time, "No such file"),
@@ -223,14 +189,14 @@ fn only_a_program_of_the_next_format_can_be_staged() {
         let error = stage(&network, program, time);
         assert!(error.contains(words), "{error}");
     }
-    assert_eq!(network.path("BTC-0/data/upgrade/8").read_dir().unwrap().count(), 0);
+    assert_eq!(network.path("BTC-0/data/upgrade/9").read_dir().unwrap().count(), 0);
 }
 
 #[test]
 fn a_program_can_be_staged_on_a_file_system_that_reports_no_size() {
     let network = Network::found(17620);
     let script = format!(
-        "mkdir -p BTC-0/data && mount -t tmpfs -o size=0 none BTC-0/data && touch BTC-0/data/format-7 && \
+        "mkdir -p BTC-0/data && mount -t tmpfs -o size=0 none BTC-0/data && touch BTC-0/data/format-8 && \
          {BINARY} member upgrade --program /bin/true --at 2030-01-31T02:00:00Z --config BTC-0/node.toml"
     );
     let mut command = Command::new("unshare");
@@ -240,16 +206,23 @@ fn a_program_can_be_staged_on_a_file_system_that_reports_no_size() {
 }
 
 #[test]
-fn the_last_release_switches_by_copies_alone_and_cannot_stage_half_of_them() {
+fn the_last_release_stages_this_one_and_switches_by_its_copy_alone() {
     let rig = Rig::start(Programs::from_the_last_format(), 17621);
-    let stage = |name: &str| {
-        format!(
+    for name in &members("BTC")[..3] {
+        rig.old(&format!(
             "member upgrade --program {BINARY} --at 2020-01-01T00:00:00Z --config {name}/node.toml"
-        )
-    };
-    assert!(run(&rig.programs.old, rig.root(), &stage("BTC-0")).is_err());
-    members("BTC")[..3].iter().for_each(|name| _ = rig.newer(&stage(name)));
+        ));
+    }
     eventually("BTC to upgrade", || rig.has_upgraded("BTC-0").then_some(()));
     let balances = rig.newer("balances --asset BTC --key maker");
     assert!(balances.contains("50.00000000"), "{balances}");
+}
+
+#[test]
+fn a_format_before_the_last_is_told_to_upgrade_with_a_stop() {
+    let network = Network::found(17619);
+    network.shell("mkdir -p BTC-0/data && touch BTC-0/data/format-6");
+    let stage = format!("--program {BINARY} --at 2030-01-31T02:00:00Z --config BTC-0/node.toml");
+    network.fails(&format!("member upgrade {stage}"), "stop all peers and start them");
+    assert!(!network.path("BTC-0/data/upgrade").exists());
 }

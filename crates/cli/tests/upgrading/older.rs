@@ -13,7 +13,7 @@ fn status_names_the_program_that_can_ask_a_group_of_format_4() {
 
 #[test]
 #[ignore = "needs older formats' programs"]
-fn a_member_of_format_4_follows_a_group_that_is_three_formats_ahead() {
+fn a_member_of_format_4_follows_a_group_that_is_four_formats_ahead() {
     let mut rig = Rig::start(Programs::from_format(4), 17612);
     rig.kill(&everyone());
     for (names, ready) in [(&everyone()[1..], 3), (&everyone()[..1], 4)] {
@@ -60,7 +60,8 @@ fn a_member_of_format_5_follows_a_group_of_format_6() {
     rig.await_ready(&old, [3, 4, 4, 4]);
     rig.start_with(BINARY.as_ref(), "BTC-0");
     rig.await_ready(&old, [4; 4]);
-    rig.stage(&everyone(), 0);
+    rig.kill(&everyone());
+    everyone().iter().for_each(|name| rig.start_with(BINARY.as_ref(), name));
     rig.await_ready(&rig.programs.new, [4; 4]);
 }
 
@@ -83,7 +84,7 @@ fn founders_that_split_between_two_numbers_in_format_5_agree_once_they_have_upgr
         rig.kill(&group);
         group.iter().for_each(|name| rig.start_with(BINARY.as_ref(), name));
         eventually("the group to work in this format", || {
-            let status = rig.status(&group[0]).filter(|it| it["versions"]["rules"] == 7)?;
+            let status = rig.status(&group[0]).filter(|it| it["versions"]["rules"] == 8)?;
             (status["working"] == true).then_some(())
         });
     }

@@ -3,6 +3,7 @@
 use crate::*;
 use harbourline_node::admin::{self, Fault};
 use harbourline_store::format_of;
+use harbourline_types::Rules;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -30,8 +31,6 @@ price_step = "1"
 pub struct Programs {
     pub old: PathBuf,
     pub new: PathBuf,
-    /// What the new one runs on a directory of the old one's format.
-    pub exporter: PathBuf,
     /// The old one's and the new one's.
     pub formats: [u8; 2],
 }
@@ -39,17 +38,17 @@ pub struct Programs {
 impl Programs {
     /// From the last release, just as it was.
     pub fn from_the_last_format() -> Programs {
-        Programs { old: released::build_previous("released"), ..Programs::from_format(6) }
+        Programs::from_format(Rules::PREVIOUS.0)
     }
 
     pub fn from_format(format: u8) -> Programs {
         let old = released::build_previous(&format.to_string());
-        Programs { exporter: old.clone(), old, new: BINARY.into(), formats: [format, 7] }
+        Programs { old, new: BINARY.into(), formats: [format, Rules::NEWEST.0] }
     }
 
     pub fn to_the_next_format() -> Programs {
         let new = released::build("build-next-format", &[]);
-        Programs { old: BINARY.into(), new, exporter: BINARY.into(), formats: [7, 8] }
+        Programs { old: BINARY.into(), new, formats: [Rules::NEWEST.0, Rules::NEWEST.0 + 1] }
     }
 }
 

@@ -38,7 +38,7 @@ fn groups_that_upgrade_early_end_their_fills_and_serve_their_traders() {
     });
     for name in [eur, members("BTC")].concat() {
         eventually("the early groups to be ready, with no fill open", || {
-            let status = rig.status(&name).filter(|it| it["versions"]["rules"] == 7)?;
+            let status = rig.status(&name).filter(|it| it["versions"]["rules"] == 8)?;
             (status["ready"] == true && status["open_fills"] == 0).then_some(())
         });
     }

@@ -475,16 +475,15 @@ fn a_founders_late_word_counts_with_lapses_that_have_ended_since() {
 }
 
 #[test]
-fn an_arming_that_is_signed_for_an_older_broker_covers_a_newcomer_only_if_it_was_to() {
+fn an_arming_that_is_marked_among_its_citations_covers_a_newcomer() {
     for is_for_all in [true, false] {
         let arm = |s: &mut Script| {
             for group in ALL.map(GroupId) {
                 let arming = Action::CancelAllAfter { after_ms: Some(8_000) };
                 let mut request = s.request(0, group, vec![arming]);
-                request.extras.extend(is_for_all.then_some((0, Extra::AllAssets)));
-                let older = request.for_previous_format();
-                assert!(older.first_rules() < Rules::NEWEST && older.within_limits());
-                assert_eq!(s.submit(0, &older), request.id_at(0));
+                let mark = is_for_all.then_some((GroupId(u16::MAX), 0));
+                request.seen = request.seen.heights().iter().copied().chain(mark).collect();
+                s.submit(0, &request);
             }
         };
         assert_eq!(is_covered(arm, |_| {}), is_for_all);

@@ -7,7 +7,7 @@ mod first_start;
 mod programs;
 
 pub use ask::{ask_mates, roster_by};
-pub use programs::{FIRST_TO_EXPORT, exporter_of, format_of_program};
+pub use programs::format_of_program;
 
 use crate::admin::Status;
 use crate::handle::{Handle, Message};
@@ -16,7 +16,7 @@ use crate::{Args, Config};
 use anyhow::{Context, Result, bail};
 use harbourline_store::{Upgrade, format_of, unlabel};
 use harbourline_types::{AT_ONCE, Height, Millis, Rules};
-use programs::{own_file, run};
+use programs::{FIRST_TO_EXPORT, exporter_of, own_file, run};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};

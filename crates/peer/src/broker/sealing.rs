@@ -139,20 +139,3 @@ impl Seals {
         if self.lacks(group) { None } else { self.kept.remove(&group) }.into_iter().flatten()
     }
 }
-
-#[test]
-fn a_new_kind_of_request_never_goes_plain_to_a_group_that_may_be_too_old_for_it() {
-    use harbourline_types::{PeerId, Request, fixture};
-    let ((genesis, opening), id) = (fixture::small_network(2, 1, 1), PeerId(0));
-    let (key, trader, network) = (fixture::peer_key(id), fixture::trader_key(0), *genesis.id());
-    let (tuning, disclosure, recovered, now) = Default::default();
-    let setup = crate::Setup { genesis, opening, id, key, tuning, disclosure };
-    let mut peer = crate::Peer::open(setup, recovered, now).unwrap();
-    let goes_plain = [None, Some(harbourline_types::Extra::Quote)].map(|extra| {
-        let mut request = Request::new(trader.public(), GroupId(1), 1, Vec::new());
-        request.push(0, harbourline_types::Action::CancelAll { market: None }, extra);
-        let input = Input::Request { request: request.sign(&network, &trader).into(), broker: id };
-        matches!(peer.broker.seals.seal(&(input, true)), Some(Input::Request { .. }))
-    });
-    assert_eq!(goes_plain, [true, false]);
-}
