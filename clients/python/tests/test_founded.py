@@ -237,6 +237,16 @@ async def test_a_hidden_key_is_in_no_call_before_its_order_has_a_place(
     assert client.account not in str([call.message for call in before])
 
 
+async def test_nor_after_its_orders_have_traded(trader: NewTrader, liar: Liar) -> None:
+    maker, client = await trader(), await trader([liar.url], seal=True)
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    for _ in range(5):
+        bought = await client.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
+        receipt = await client.create_order(MARKET, "limit", "buy", "0.1", 10)
+        assert (bought.status, receipt.status) == ("closed", "open")
+    assert client.account.lower() not in str([call.message for call in liar.asked]).lower()
+
+
 async def test_nor_when_it_asks_what_became_of_a_seal_that_is_kept_back(
     trader: NewTrader, liar: Liar
 ) -> None:

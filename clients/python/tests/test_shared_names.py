@@ -1,7 +1,11 @@
 """Client ids are separate in each asset, so a bid and an ask may have the same (O9)."""
 
+import asyncio
+from contextlib import suppress
+
 import pytest
 from conftest import NewTrader
+from liar import Call, Liar, after, silence
 
 import harbourline as hl
 
@@ -20,3 +24,58 @@ async def test_a_client_id_that_two_orders_have_takes_back_neither(trader: NewTr
     assert [it.amount for it in await client.fetch_open_orders()] == [1, 1]
     await client.cancel_order(bid.id)
     assert (await client.cancel_order_by_client_id("1", MARKET)).id == ask.id
+
+
+@pytest.mark.parametrize("slow", [0, 1])
+async def test_a_slow_group_is_not_taken_to_have_no_such_order(
+    trader: NewTrader, liar: Liar, slow: int
+) -> None:
+    client = await trader([liar.url])
+    await client.create_order(MARKET, "limit", "buy", 1, 900, client_id="1")
+    await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
+    groups = sorted(int(it.id.split("-")[0]) for it in await client.fetch_open_orders())
+    liar.instead["Orders"] = lambda it: after(3.5 * (it.group == groups[slow]))(it)
+    for symbol in (MARKET, None):
+        with pytest.raises(hl.BadRequest, match=r"(2|two) (open )?orders"):
+            await client.cancel_order_by_client_id("1", symbol)
+    liar.heal()
+    assert len(await client.fetch_open_orders()) == 2
+
+
+@pytest.mark.parametrize("asks", [False, True])
+async def test_an_order_that_still_waits_for_its_price_is_taken_back_by_its_client_id(
+    trader: NewTrader, liar: Liar, asks: bool
+) -> None:
+    maker, client, is_told = await trader(), await trader([liar.url]), asyncio.Event()
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+
+    async def held(call: Call) -> None:
+        await is_told.wait()
+        await call.relay()
+
+    liar.instead["Book"] = held
+    buying = asyncio.ensure_future(client.create_order(MARKET, "market", "buy", 1, client_id="b"))
+    await liar.until_asked("Book")
+    with pytest.raises(hl.OrderNotFound):
+        await (client.fetch_order_by_client_id if asks else client.cancel_order_by_client_id)(
+            "b", MARKET
+        )
+    is_told.set()
+    with pytest.raises(hl.Unavailable, match="taken back"):
+        await buying
+    assert (await client.create_order(MARKET, "market", "buy", 1, client_id="b")).filled == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+async def test_known_issue_a_silent_group_may_have_an_order_of_the_same_name(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=3)
+    bid = await client.create_order(MARKET, "limit", "buy", 1, 900, client_id="1")
+    await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
+    silent = int(bid.id.split("-")[0])
+    liar.instead["Orders"] = lambda it: silence(it) if it.group == silent else it.relay()
+    with suppress(hl.HarbourlineError):
+        await client.cancel_order_by_client_id("1", MARKET)
+    liar.heal()
+    assert len(await client.fetch_open_orders()) == 2

@@ -40,7 +40,7 @@ export interface Calls {
   /** Returns funds to the asset's issuer, who pays them out. */
   withdraw(params: Withdrawal): Promise<Transferred>;
   /** Waits for the outcome of an order or transfer that was signed earlier. It never sends it again. */
-  resolve(params: ById): Promise<Answer>;
+  resolve(params: OfAction): Promise<Answer>;
   /** For a host that holds a call back: fixes its place among this client's stops now. */
   takeTurn(params: Turn): Promise<number>;
   /** Lets another key act for this account. */
@@ -623,6 +623,12 @@ needsOffers?: boolean, };
 export type NewOrders = { orders: Array<NewOrder>, };
 
 export type Nothing = Record<symbol, never>;
+
+export type OfAction = { id: string,
+/**
+ * The account that it was signed for. Without it, another client cannot tell that an old action never ran.
+ */
+account?: string, };
 
 export type OfClientId = { clientId: string, };
 

@@ -49,7 +49,9 @@ async function clientFor(connection, caller) {
     ...calls.map((name) => [name, (/** @type {object} */ params) => connection.call(caller, name, params)]),
     ...streams.map((name) => [name, (/** @type {object} */ params) => connection.stream(caller, name, params)]),
   ];
-  return { ...Object.fromEntries(methods), ...handle };
+  /** @type {Calls["resolve"]} */
+  const resolve = async (params) => connection.call(caller, "resolve", { ...params, account: params?.account ?? (await connection.ownerOf(params?.id)) });
+  return { ...Object.fromEntries(methods), resolve, ...handle };
 }
 
 /**

@@ -108,8 +108,22 @@ export class Connection {
   /** @returns {Promise<(Intent & {signedAt: number})[]>} */
   async unfinished() {
     const keys = [...(await this.#store.keys())].filter((key) => key.startsWith(this.journal));
-    const texts = await Promise.all(keys.map((key) => this.#store.get(key)));
-    return texts.flatMap((text) => (text ? [JSON.parse(text)] : [])).sort((a, b) => a.signedAt - b.signedAt);
+    const kept = await Promise.all(keys.map((key) => this.#kept(key)));
+    return kept.flatMap((it) => it ?? []).sort((a, b) => a.signedAt - b.signedAt);
+  }
+
+  /**
+   * The account that an unfinished action was signed for.
+   * @param {string} id
+   */
+  async ownerOf(id) {
+    return /^[\w-]+$/.test(id) ? (await this.#kept(this.journal + id))?.account : undefined;
+  }
+
+  /** @type {(key: string) => Promise<(Intent & {signedAt: number}) | undefined>} */
+  async #kept(key) {
+    const text = await this.#store.get(key);
+    return text ? JSON.parse(text) : undefined;
   }
 
   /** @type {(id: number, caller: Caller, name: string, params?: object) => Promise<Reply>} */

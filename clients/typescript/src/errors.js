@@ -3,7 +3,7 @@
 /** Why a call has no result. Before you sign an action anew, see that `mightRun` is false. */
 export class HarbourlineError extends Error {
   /** @param {Pick<Failure, "code" | "message"> & Partial<Failure>} failure */
-  constructor({ code, message, mightRun = false, id = null, reason = null, certificate = null }) {
+  constructor({ code, message, mightRun = false, id = null, reason = null, certificate = null, resume = null, filledLots = null }) {
     super(message);
     this.name = "HarbourlineError";
     /** @type {Code} */
@@ -14,6 +14,10 @@ export class HarbourlineError extends Error {
     this.id = id;
     /** Why it was refused, such as `insufficient_funds`. */
     this.reason = reason;
+    /** For a stream of trades, the `after` from which another misses and repeats nothing. */
+    this.resume = resume;
+    /** After `duplicate`, how many lots the first try is known to have filled. */
+    this.filledLots = filledLots;
     /** The group's signed refusal. */
     this.certificate = certificate;
     Object.defineProperty(this, "certificate", { enumerable: false });

@@ -64,7 +64,8 @@ test("a program that is killed learns what became of each order, and none runs t
 
   await until("the ledger forgets both", async () => (await bob.fetchFate({ id: lost.id })).fate === "forgotten");
   assert.equal((await bob.resolve({ id: ran.id })).filled, "0.002");
-  await assert.rejects(bob.resolve({ id: lost.id }), { code: "forgotten", mightRun: false });
+  await assert.rejects(bob.resolve({ id: lost.id }), { code: "cannot_tell", mightRun: true });
+  await assert.rejects(bob.resolve({ id: lost.id, account: lost.account }), { code: "forgotten", mightRun: false });
 });
 
 test("after two lost answers, a market order's retry is not called another action", async (context) => {

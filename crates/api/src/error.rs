@@ -130,7 +130,7 @@ impl From<SubmitError> for Error {
             SubmitError::Malformed => Code::Malformed,
             SubmitError::StaleLocks => Code::StaleLocks,
             SubmitError::NotUpgraded => Code::NotUpgraded,
-            SubmitError::HeldBack => Code::Unavailable,
+            SubmitError::HeldBack | SubmitError::TakenBack => Code::Unavailable,
             // Either of the two may be the one that runs, so this is no `conflict`.
             SubmitError::Duplicate => {
                 return Code::Unavailable.because(format!("{error}; post this request again"));

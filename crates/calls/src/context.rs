@@ -48,6 +48,8 @@ pub struct Shared {
     markets_of_orders: Mutex<BTreeMap<ActionId, MarketId>>,
     /// Each with whether an edit has read its size, which a repeat of that edit must sign again.
     terms: Mutex<BTreeMap<ActionId, (Order, bool)>>,
+    /// The accounts for which this session has signed its last actions.
+    owners: Mutex<BTreeMap<ActionId, Account>>,
     /// Of the commits that were last asked about, so that calls share a read.
     times: Mutex<Times>,
     /// Whether the assets or markets may have changed since the host was last told.
@@ -57,9 +59,19 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(genesis: Arc<Genesis>) -> Shared {
-        let (units, confirmed, markets_of_orders, terms, times, has_news, books) =
+        let (units, confirmed, markets_of_orders, terms, owners, times, has_news, books) =
             Default::default();
-        Shared { genesis, units, confirmed, markets_of_orders, terms, times, has_news, books }
+        Shared {
+            genesis,
+            units,
+            confirmed,
+            markets_of_orders,
+            terms,
+            owners,
+            times,
+            has_news,
+            books,
+        }
     }
 
     pub fn units(&self, market: MarketId) -> Result<Arc<Units>> {
@@ -97,6 +109,18 @@ impl Shared {
 
     pub fn terms_of(&self, order: ActionId) -> Option<(Order, bool)> {
         lock(&self.terms).get(&order).cloned()
+    }
+
+    fn note_owner(&self, id: ActionId, owner: Account) {
+        let mut known = lock(&self.owners);
+        known.insert(id, owner);
+        if known.len() > ORDERS_KEPT {
+            known.pop_first();
+        }
+    }
+
+    pub fn owner_of(&self, id: ActionId) -> Option<Account> {
+        lock(&self.owners).get(&id).copied()
     }
 
     pub fn note_news(&self) {
@@ -193,8 +217,11 @@ impl Context {
     ) -> Context {
         let signed = Arc::<Mutex<Vec<_>>>::default();
         let client = trader.as_ref().map_or(client.clone(), |it| client.reading_as(it));
-        let noted = signed.clone();
-        let client = client.with_observer(move |id| lock(&noted).push((id, false)));
+        let (noted, session) = (signed.clone(), shared.clone());
+        let client = client.with_observer(move |id| {
+            lock(&noted).push((id, false));
+            account.into_iter().for_each(|owner| session.note_owner(id, owner));
+        });
         let (asked, named) = Default::default();
         Context { client, shared, trader, account, signed, asked, named, manner }
     }
@@ -234,12 +261,8 @@ impl Context {
         Ok(Moment { at, ago, heights })
     }
 
-    /// The time of a record's commit. One that is not `own` may be private.
-    pub async fn time_of(
-        &self,
-        at: harbourline_types::RecordRef,
-        own: bool,
-    ) -> Result<Millis, Error> {
+    /// The time of a record's commit. The read shows no key.
+    pub async fn time_of(&self, at: harbourline_types::RecordRef) -> Result<Millis, Error> {
         let (group, height) = (at.group, at.height);
         let time = {
             let mut times = lock(&self.times);
@@ -249,16 +272,10 @@ impl Context {
             times.entry((height, group)).or_default().clone()
         };
         let read = || async {
-            let select = match own {
-                true => Select::Records(vec![at.index]),
-                false => Select::Public { claims_on: None },
-            };
+            let (select, client) =
+                (Select::Public { claims_on: None }, self.client.reading_as_nobody());
             let fetch = Fetch { group, height, select };
-            match self
-                .client
-                .request(|core, now| core.fetch(now, fetch, Options::default()))
-                .await?
-            {
+            match client.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
                 Reply::Records(proven) => Ok(proven.header().time),
                 _ => Err(Error::Nonsense),
             }
@@ -297,19 +314,9 @@ impl Context {
 
     /// Once something has been signed, a failure that does not tell its outcome leaves that open.
     pub async fn weigh(&self, failure: &mut Failure) {
-        // That this try was not sent says nothing of an earlier one.
         let named = lock(&self.named).clone();
         for client_id in named {
-            if matches!(failure.code, Code::Unavailable | Code::NotSent)
-                && let Some(trader) = &self.trader
-                && let Some(earlier) = self.client.try_under_way(trader, client_id).await
-            {
-                let why = format!(
-                    "{earlier} has this client id and may have run, or may yet: {}",
-                    failure.message
-                );
-                *failure = Code::Unresolved.because(why).about(earlier, true);
-            }
+            self.weigh_unsent(client_id, failure).await;
         }
         let last = lock(&self.signed).last().map(|it| it.0);
         if let Some(last) = last {
@@ -320,11 +327,20 @@ impl Context {
         }
     }
 
+    /// That a try was not sent says nothing of an earlier one.
+    pub async fn weigh_unsent(&self, client_id: ClientId, failure: &mut Failure) {
+        if matches!(failure.code, Code::Unavailable | Code::NotSent)
+            && let Some(trader) = &self.trader
+            && let Some(earlier) = self.client.try_under_way(trader, client_id).await
+        {
+            *failure = failure.leaving_open(earlier, "has this client id and ");
+        }
+    }
+
     /// The same for one action of several.
     pub fn weigh_for(&self, id: ActionId, failure: &mut Failure) {
         if !failure.might_run && !failure.code.tells_outcome() {
-            failure.message = format!("{id} may have run, or may yet: {}", failure.message);
-            *failure = Failure { code: Code::Unresolved, ..failure.clone() }.about(id, true);
+            *failure = failure.leaving_open(id, "");
         }
         let is_open = failure.might_run && !is_final(failure);
         lock(&self.signed).iter_mut().filter(|it| it.0 == id).for_each(|it| it.1 |= is_open);

@@ -70,6 +70,13 @@ impl Failure {
         Failure { resume: Some(cursor.to_string().into()), ..self }
     }
 
+    /// It as the reason why `id`, which was signed earlier, has no outcome. Its advice no longer holds.
+    pub fn leaving_open(&self, id: ActionId, what: &str) -> Failure {
+        let cause = self.message.split("; ").next().unwrap_or_default();
+        let message = format!("{id} {what}may have run, or may yet: {cause}");
+        Failure { code: Code::Unresolved, message, ..self.clone() }.about(id, true)
+    }
+
     pub fn about(self, id: ActionId, might_run: bool) -> Failure {
         Failure { id: Some(id.to_string()), might_run, ..self }
     }
@@ -98,6 +105,7 @@ impl From<Error> for Failure {
             Error::MayHaveRun(answer) => open(Code::RetryTooOld, &answer.id),
             Error::Conflict(id) => open(Code::Conflict, id),
             Error::Unresolved(id) | Error::Overloaded { id, .. } => open(Code::Unresolved, id),
+            Error::Delayed { id, delay: Delay::MayBeRepeat } => open(Code::RetryTooOld, id),
             Error::Delayed { id, delay: Delay::Pruned } => open(Code::Pruned, id),
             Error::Delayed { id, delay: Delay::Private } => open(Code::Private, id),
             Error::Delayed { id, delay: Delay::InDoubt } => open(Code::InDoubt, id),

@@ -211,7 +211,7 @@ pub async fn fetch_fill(cx: &Context, AtPlace { place }: AtPlace) -> Result<Fill
 
 pub async fn certificate_file(cx: &Context, ById { id }: ById) -> Result<String> {
     cx.client.catch_up().await;
-    let mut answer = match cx.client.outcome_of(cx.account()?, parse(&id)?).await {
+    let mut answer = match crate::trading::outcome_of(cx, parse(&id)?, None).await? {
         Err(Error::Refused { answer, .. }) => *answer,
         answer => answer?,
     };

@@ -164,7 +164,12 @@ pub async fn holder(
         false => None,
     };
     let options = Options { client_id: Some(client_id), first_tried, ..Options::default() };
-    match cx.asking().act(cx.trader()?, Action::Place(question), options).await {
+    let (client, trader, question) = (cx.asking(), cx.trader()?, Action::Place(question));
+    let told = match bars {
+        true => client.act_and_bar_tries(trader, (group, client_id), question, options).await,
+        false => client.act(trader, question, options).await,
+    };
+    match told {
         Err(Error::ClientIdUsed { first, .. }) => Ok(Some(first)),
         Err(error) if error.lacks_grant() => Err(Code::Private.because(error)),
         Err(Error::Refused { .. }) => Ok(None),
@@ -435,21 +440,29 @@ async fn cancel_anywhere(
     client_id: ClientId,
     cancel: &Action,
 ) -> Result<Answer, Option<Failure>> {
+    let began = rt::Instant::now();
     let holder = match rt::timeout(NAMESAKES_WITHIN * 3 / 2, open_named(cx, client_id, None)).await
     {
         Ok(Err(failure)) if failure.code == Code::BadRequest => return Err(Some(failure)),
-        found => found.ok().and_then(Result::ok).flatten().map(|it| it.open.id.group),
+        found => found.ok().and_then(Result::ok).flatten().map(|it| it.open),
     };
-    let cancel_in = |group| async move {
-        let result = cx.client.act(cx.trader()?, cancel.clone(), Options::in_group(group)).await;
+    let is_heard_in_part = began.elapsed() >= NAMESAKES_WITHIN;
+    let send = |cancel, options| async move {
+        let result = cx.client.act(cx.trader()?, cancel, options).await;
         if is_unknown(&result) {
             Ok(Vec::new())
         } else {
             Ok(vec![result.map_err(|it| cx.failure(it))?])
         }
     };
+    let cancel_in = |group| send(cancel.clone(), Options::in_group(group));
     let mut found = match holder {
-        Some(group) => cancel_in(group).await,
+        // The group that has not said may be its market's other one, which is then waited for.
+        Some(open) if is_heard_in_part => {
+            let order = NamedOrder::new(client_id, Some(open.limit.market)).into();
+            send(Action::CancelNamed { order }, Options::default()).await
+        }
+        Some(open) => cancel_in(open.id.group).await,
         None => search(cx, None, cancel_in).await,
     };
     match &mut found {

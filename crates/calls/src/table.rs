@@ -98,7 +98,7 @@ table! {
         /// Returns funds to the asset's issuer, who pays them out.
         withdraw(Withdrawal) -> Transferred = trading::withdraw;
         /// Waits for the outcome of an order or transfer that was signed earlier. It never sends it again.
-        resolve(ById) -> Answer = trading::resolve;
+        resolve(OfAction) -> Answer = trading::resolve;
 
         /// For a host that holds a call back: fixes its place among this client's stops now.
         takeTurn(Turn) -> u64 = trading::take_turn;

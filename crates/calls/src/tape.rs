@@ -207,7 +207,7 @@ async fn rows(
     {
         let time = match print.time {
             Some(time) => time,
-            None => match cx.time_of(print.record, false).await {
+            None => match cx.time_of(print.record).await {
                 Ok(time) => time,
                 Err(Error::Unserved(why)) if why.ends_history() => {
                     *cut = Some(cut.filter(|it| *it == Unserved::Away).unwrap_or(why));

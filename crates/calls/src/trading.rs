@@ -3,13 +3,13 @@
 use crate::answers::{Acknowledged, Answer, Outcome, Placed, TakenBack, Transferred};
 use crate::context::{Context, parse, parse_some};
 use crate::edits::{OrderEdit, Reduction};
-use crate::failure::{Result, bad};
+use crate::failure::{Code, Result, bad};
 use crate::names::ByClientId;
 use crate::placing::{Fee, NewOrder, fee_of, unless_market_order};
 use crate::shapes::{ById, Side};
 use futures_util::future::{join_all, try_join_all};
-use harbourline_client::{self as client, Error, Options, SubmitError};
-use harbourline_types::{Account, Action, Millis, SweepLeg};
+use harbourline_client::{self as client, Delay, Error, Options, SubmitError};
+use harbourline_types::{Account, Action, ActionId, Fate, Millis, SweepLeg};
 
 given! {
     pub struct Turn {
@@ -18,6 +18,12 @@ given! {
 
     pub struct ByIds {
         pub ids: Vec<String>,
+    }
+
+    pub struct OfAction {
+        pub id: String,
+        /// The account that it was signed for. Without it, another client cannot tell that an old action never ran.
+        pub account: Option<String>,
     }
 
     pub struct Stop {
@@ -324,10 +330,36 @@ pub async fn match_offers(cx: &Context, Cross { market, buy, sell }: Cross) -> R
     Ok(cx.client.match_offers(market, parse(&buy)?, parse(&sell)?).await?)
 }
 
-pub async fn resolve(cx: &Context, ById { id }: ById) -> Result<Answer> {
-    let (id, account) = (cx.id(&id).await?, cx.account()?);
-    cx.answer_for(id);
+/// Nothing in an id shows whose it is, and one account's history says nothing of another's actions.
+pub async fn outcome_of(
+    cx: &Context,
+    id: ActionId,
+    owner: Option<Account>,
+) -> Result<Result<client::Answer, Error>> {
+    let owner = cx.owner_of(id).or(owner);
+    let account = owner.map_or_else(|| cx.account(), Ok)?;
     match cx.client.outcome_of(account, id).await {
+        Err(Error::Forgotten(_)) if owner.is_none() => {
+            let why = format!(
+                "{id} is too old for its group to know, and is not in the history of {}; it may be another \
+                 account's, so ask again with the `account` that it was signed for, and do not sign anew",
+                account.checksummed()
+            );
+            match cx.client.first_answer(id, Fate::Forgotten).await {
+                Ok(answer) => Ok(Ok(client::Answer { is_repeat: false, ..answer })),
+                refused @ Err(Error::Refused { .. }) => Ok(refused),
+                Err(_) => Err(Code::CannotTell.because(why).about(id, true)),
+            }
+        }
+        Err(error) if error.is_private() => Ok(Err(Error::Delayed { id, delay: Delay::Private })),
+        outcome => Ok(outcome),
+    }
+}
+
+pub async fn resolve(cx: &Context, OfAction { id, account }: OfAction) -> Result<Answer> {
+    let (id, owner) = (cx.id(&id).await?, parse_some(&account)?);
+    cx.answer_for(id);
+    match outcome_of(cx, id, owner).await? {
         // That is about a read, and not about the action.
         Err(Error::Invalid(why)) if why != SubmitError::UnknownGroup => {
             Err(Error::Unresolved(id).into())

@@ -195,6 +195,8 @@ pub enum SubmitError {
         "a group of its batch did not tell its time, so only the cancels that could go were sent"
     )]
     HeldBack,
+    #[error("a call that came later has taken back its client id, so this was not sent")]
+    TakenBack,
     #[error("{}", Unserved::NotUpgraded)]
     NotUpgraded,
 }
@@ -252,8 +254,8 @@ pub enum Outcome {
     /// Its group answered, maybe with a refusal. A repeat gets the first answer.
     Answered(Box<Answer>),
     /// Its group certifies that it has not run, and now never can. `hint` is the reason that a broker
-    /// gave for not passing it on.
-    NeverRan { proof: Arc<Proven>, hint: Option<Reason> },
+    /// gave for not passing it on. It `is_only_try` if the group has also said that no action has its client id.
+    NeverRan { proof: Arc<Proven>, hint: Option<Reason>, is_only_try: bool },
     /// This try has not run, and now never can, but an earlier one under its client id may have. The
     /// answer's record is its group's refusal to bar it, as [`Reason::RetryTooOld`].
     MayHaveRun(Box<Answer>),
@@ -292,6 +294,9 @@ pub enum Delay {
     Pruned,
     /// Only the owner's history has its answer. Brokers say that the key which asks may not read that.
     Private,
+    /// Certified: this try has not run, and never can. Its group has not said whether an earlier one
+    /// under its client id did.
+    MayBeRepeat,
 }
 
 /// Why brokers did not serve a read, a match or a fetch.

@@ -2,7 +2,7 @@
 
 mod mock;
 
-use harbourline_client::{Answer, Delay, Error, Options, Outcome, Trader};
+use harbourline_client::{Answer, Delay, Error, Options, Outcome, SubmitError, Trader};
 use harbourline_types::{TimeInForce::*, *};
 use mock::*;
 use std::time::Duration;
@@ -372,4 +372,59 @@ async fn an_arming_in_a_batch_is_signed_again_and_a_disarming_is_not() {
             matches!(result, Err(Error::Refused { reason: Reason::Superseded, .. }));
         assert_eq!(is_superseded, after_ms.is_none(), "{result:?}");
     }
+}
+
+/// What an action under the client id 7 is told, if it is lost until its deadline has passed.
+async fn lost_try(served: &Served, action: Action) -> Result<Answer, Error> {
+    let (client, trader) = (&served.client, Trader::new(fixture::trader_key(0)));
+    let admit_by = client.time(GroupId(1)).await.unwrap() + 1;
+    served.brokers().ledger.time = admit_by + 1;
+    let options = Options {
+        client_id: Some(7.into()),
+        admit_by: Some(admit_by),
+        ..Options::in_group(GroupId(1))
+    };
+    client.act(&trader, action, options).await
+}
+
+#[tokio::test]
+async fn a_repeat_that_comes_too_late_is_not_told_that_its_order_never_ran() {
+    let served = Served::start(Manner::Honest).await;
+    served.brokers().ledger.answers_cancels = true;
+    let unused = lost_try(&served, order(PostOnly)).await;
+    assert!(matches!(unused, Err(Error::NeverRan { .. })), "{unused:?}");
+
+    let named = Options { client_id: Some(7.into()), ..Options::default() };
+    let trader = Trader::new(fixture::trader_key(0));
+    let first = served.client.act(&trader, order(PostOnly), named).await.unwrap();
+    for action in [order(PostOnly), Action::Transfer { to: rival().owner, amount: 5 }] {
+        // The toy ledger has one table for all client ids, and calls every use a repeat.
+        let told = lost_try(&served, action.clone()).await;
+        assert!(!matches!(told, Err(Error::NeverRan { .. })), "{told:?}");
+        assert!(!action.is_order() || told.is_ok_and(|it| it.id == first.id && it.is_repeat));
+    }
+}
+
+#[tokio::test]
+async fn a_try_that_never_ran_is_left_open_if_its_group_does_not_say_who_has_its_client_id() {
+    let served = Served::start(Manner::Honest).await;
+    served.brokers().ledger.refuses_next = Some(Reason::Overloaded);
+    let told = lost_try(&served, order(Ioc)).await;
+    assert!(matches!(told, Err(Error::Delayed { delay: Delay::MayBeRepeat, .. })), "{told:?}");
+}
+
+#[tokio::test]
+async fn an_order_that_was_called_for_before_a_cancel_by_its_client_id_is_never_signed() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, trader) = (&served.client, Trader::new(fixture::trader_key(0)));
+    let waiting = client.at_turn(client.take_turn(false).await.unwrap());
+    served.brokers().ledger.refuses_next = Some(Reason::UnknownClientId);
+    let cancel = Action::CancelNamed { order: NamedOrder::new(7.into(), None).into() };
+    client.act(&trader, cancel, Options::in_group(GroupId(1))).await.unwrap_err();
+
+    let named = |id: u64| Options { client_id: Some(id.into()), ..Options::default() };
+    let late = waiting.act(&trader, order(PostOnly), named(7)).await;
+    assert!(matches!(late, Err(Error::Invalid(SubmitError::TakenBack))), "{late:?}");
+    waiting.act(&trader, order(PostOnly), named(8)).await.unwrap();
+    assert!(!client.act(&trader, order(PostOnly), named(7)).await.unwrap().is_repeat);
 }

@@ -207,7 +207,7 @@ impl Earlier {
         }
     }
 
-    /// An offer of one's own that is being cancelled stands only in a post-only order's way (O6).
+    /// An offer of one's own stands in an order's way until its cancel has run (O6).
     fn meet(&self, genesis: &Genesis, state: &State, Terms { limit, tif, .. }: &Terms) -> bool {
         let is_cleared =
             |market| self.mass_cancels.contains(&(other_group(genesis, limit), market));
@@ -216,8 +216,8 @@ impl Earlier {
             || self.withdrawn.crosses(level) || is_cleared(None) || is_cleared(Some(level.book));
         self.placed.crosses(level)
             || self.replaced.crosses(level)
-            || (*tif == TimeInForce::PostOnly
-                && (clears_the_way() || self.may_clear(genesis, state, level)))
+            || clears_the_way()
+            || (*tif == TimeInForce::PostOnly && self.may_clear(genesis, state, level))
     }
 
     fn would_be_passed_by(&self, genesis: &Genesis, terms: &Terms) -> bool {

@@ -441,12 +441,14 @@ class Client(Reader):
 
         return [*map(views.outcome, await self._acts.batch({"actions": [*map(step, requests)]}))]
 
-    async def resolve(self, id: str) -> views.Answer:
-        """Waits for the outcome of an action that any program has signed for this account.
+    async def resolve(self, id: str, *, account: str | None = None) -> views.Answer:
+        """Waits for the outcome of an action that any program has signed.
 
-        It gives or raises what that call would have, and never sends the action again.
+        It gives or raises what that call would have, and never sends the action again. `account` is
+        whom another client signed it for. Without that, an old action that history does not show
+        raises `OutcomeUnknown`, and not `Forgotten`.
         """
-        return views.answer(await self._acts.resolve({"id": id}))
+        return views.answer(await self._acts.resolve({"id": id, "account": account}))
 
     async def submit(self, request: str) -> list[views.Outcome]:
         """As `resolve`, for the `request` of an `OutcomeUnknown`. An error is returned."""

@@ -320,7 +320,9 @@ pub fn unanswered(error: &Error, is_traced: bool) -> Report {
     let (status, id, might_run) = match error {
         Error::NeverRan { id, .. } => ("never_ran", Some(id), false),
         Error::Forgotten(id) => ("forgotten", Some(id), !is_traced),
-        Error::MayHaveRun(_) => ("retry_too_old", None, true),
+        Error::MayHaveRun(_) | Error::Delayed { delay: Delay::MayBeRepeat, .. } => {
+            ("retry_too_old", None, true)
+        }
         Error::Delayed { id, delay: Delay::Pruned } => ("pruned", Some(id), true),
         Error::Delayed { id, delay: Delay::Private } => ("private", Some(id), true),
         // The id was drawn at random, so the answer that does not fit is this action's.

@@ -114,8 +114,13 @@ impl Core {
         }
     }
 
-    /// Takes the `proof` that a cancel by `owner` has come before `order`.
-    pub(super) fn learn_barred(&mut self, order: ActionId, owner: &Account, proof: &Arc<Proven>) {
+    /// Takes the `proof` that `owner`'s `cancel` has come before `order`.
+    pub(super) fn learn_barred(
+        &mut self,
+        (cancel, order): (ActionId, ActionId),
+        owner: &Account,
+        proof: &Arc<Proven>,
+    ) {
         let Some(number) = self.actions.get(&order).and_then(|it| it.job()) else { return };
         let Some(job) = self.jobs.table.get(&number).filter(|it| it.author.is_some()) else {
             return;
@@ -128,7 +133,8 @@ impl Core {
             if self.close_in_job(number, order, false) {
                 self.jobs.remove(number);
             }
-            self.finish(order, Outcome::NeverRan { proof: proof.clone(), hint });
+            let is_only_try = self.actions.get(&cancel).is_some_and(|it| it.bars == Some(order));
+            self.finish(order, Outcome::NeverRan { proof: proof.clone(), hint, is_only_try });
         }
     }
 }

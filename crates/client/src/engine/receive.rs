@@ -243,7 +243,7 @@ impl Core {
                 Record::Skipped { fate, .. } => self.learn_fate(peer, id, (fate, proven), at_hand),
                 Record::NothingToCancel { owner, order, fate, .. } if order.group == at.group => {
                     if *fate == Fate::NotYet {
-                        self.learn_barred(*order, owner, proven);
+                        self.learn_barred((id, *order), owner, proven);
                     } else if self.actions.get(&id).is_some_and(|cancel| cancel.bars.is_some()) {
                         self.learn_fate(peer, *order, (fate, proven), at_hand);
                     }

@@ -181,7 +181,8 @@ impl Core {
                     job.turned_away.or(said)
                 });
                 self.advance(peer, id, Stage::Between, false);
-                self.finish(id, Outcome::NeverRan { proof: proven.clone(), hint });
+                let proof = proven.clone();
+                self.finish(id, Outcome::NeverRan { proof, hint, is_only_try: false });
             }
             Fate::Forgotten => {
                 let Some(owner) = owner else { return };

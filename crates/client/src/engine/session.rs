@@ -29,6 +29,12 @@ impl Core {
         self.session.sequence
     }
 
+    /// A place that is later than that of every call so far.
+    pub(crate) fn next_sequence(&mut self) -> u64 {
+        self.session.sequence += 1;
+        self.session.sequence
+    }
+
     /// The heights that `request` should cite if it is signed now.
     pub fn seen(&self, request: &Request) -> Seen {
         request.payers(&self.genesis).map(|group| (group, self.citation(group))).collect()

@@ -8,9 +8,9 @@ use harbourline_types::{
     Action, ActionId, ClientId, Fate, GroupId, Limit, Lots, MarketId, NamedOrder, Query, Reading,
     Reason, Record, Which,
 };
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-/// How long a cancel waits to learn which group holds its order.
+/// How long a cancel waits for one group, once the other has shown that it has no such order.
 const LOOK_WITHIN: Duration = Duration::from_secs(1);
 
 /// Whether a cancel or a reduction has found no open order.
@@ -205,7 +205,8 @@ impl Client {
     }
 
     /// Each asset has its own client ids, so both of a market's groups may have an order under one.
-    /// A group that does not say comes last, so that it holds up no cancel in the other.
+    /// While that may be so, each has as long to say as it takes to be out of reach. A group that does not say
+    /// comes last, so that it holds up no cancel in the other.
     async fn possible_holders(
         &self,
         trader: &Trader,
@@ -213,7 +214,7 @@ impl Client {
     ) -> Result<Vec<GroupId>, Error> {
         let assets = |market| self.genesis.market(market).map(|pair| (pair.base, pair.quote));
         let (base, quote) = named.market.and_then(assets).ok_or(SubmitError::UnknownGroup)?;
-        let own = &self.reading_as(trader);
+        let own = &self.reading_as(trader).explaining_after(self.explain_after);
         let held_in = |group: GroupId| async move {
             let which = Which::Named { signer: trader.signer, client_id: named.client_id.into() };
             let query = Query::Orders { owner: trader.owner, which };
@@ -225,40 +226,33 @@ impl Client {
                 Reading::Orders(orders) => Some(orders.into_iter().map(|order| order.open)),
                 _ => None,
             });
-            let mut orders = timeout(LOOK_WITHIN, read).await.ok()?.ok()?.value;
+            let mut orders = read.await.ok()?.value;
             Some(orders.find(|order| is_meant(order.limit)).map(|order| order.id))
         };
-        match tokio::join!(held_in(base), held_in(quote)) {
+        let after = async |first, second| match first {
+            Some(None) => timeout(LOOK_WITHIN, second).await.ok().flatten(),
+            _ => second.await,
+        };
+        let (mut in_base, mut in_quote) = (pin!(held_in(base)), pin!(held_in(quote)));
+        let found = tokio::select! {
+            ask = &mut in_base => (ask, after(ask, in_quote).await),
+            bid = &mut in_quote => (after(bid, in_base).await, bid),
+        };
+        match found {
             (Some(Some(ask)), Some(Some(bid))) => Err(Error::TwoOrders { ask, bid }),
             (_, Some(Some(_))) | (None, Some(None)) => Ok(vec![quote, base]),
             _ => Ok(vec![base, quote]),
         }
     }
 
-    /// A try that this client has yet to sign would cite the refusal, so each is taken back by its id.
     async fn take_back_in(
         &self,
         trader: &Trader,
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        let (named, group): (&NamedOrder, GroupId) =
-            action.named_order().zip(options.group).ok_or(SubmitError::UnknownGroup)?;
-        let (own, client_id) = (trader.clone(), named.client_id);
-        let tries = self.call(move |hub| hub.tries.under(&own, group, client_id)).await?;
-        let result = self.act_in_time(trader, action.clone(), options).await;
-        if let Err(Error::Refused { reason: Reason::UnknownClientId, .. }) = result {
-            for id in tries {
-                let bar = self.act_in_time(trader, Action::bar(id), Options::default()).await?;
-                if !matches!(
-                    bar.record,
-                    Record::NothingToCancel { fate: Fate::NotYet | Fate::Never, .. }
-                ) {
-                    return self.act_in_time(trader, action, options).await;
-                }
-                self.tell(move |hub| hub.tries.end_unplaced(id));
-            }
-        }
-        result
+        let client_id = action.named_order().map(|it| it.client_id);
+        let named = options.group.zip(client_id).ok_or(SubmitError::UnknownGroup)?;
+        self.act_and_bar_tries(trader, named, action, options).await
     }
 }

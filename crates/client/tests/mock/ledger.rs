@@ -197,7 +197,7 @@ impl Ledger {
                 }
                 &Action::Reduce { order, .. }
                     if extras.try_under().is_some_and(|it| self.named.contains_key(it))
-                        && self.fate(order) == Fate::NotYet =>
+                        && matches!(self.fate(order), Fate::NotYet | Fate::Never) =>
                 {
                     Record::Refused { id, owner, reason: Reason::RetryTooOld }
                 }

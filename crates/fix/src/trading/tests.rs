@@ -279,7 +279,8 @@ fn a_group_gets_its_next_request_only_once_it_has_admitted_the_last() {
     let [again] = rig.fail(&all, FailureKind::Lost).sign(BASE);
     assert!(again.2 == all.2 && again.1 != all.1);
     note_admitted(&mut rig.wire, again.1);
-    let [b] = rig.sign(BASE);
+    let ([], [of_bids]) = (rig.sign(BASE), rig.sign(QUOTE));
+    let [b] = rig.answer(&of_bids, 0).sign(BASE);
     let [] = rig.receipt(&b, 10).fail(&again, FailureKind::Lost).sign(BASE);
 }
 
@@ -397,6 +398,19 @@ fn a_post_only_order_waits_for_a_taker_that_may_cancel_an_own_offer_in_its_way()
         } else {
             let [_, _] = rig.sign(QUOTE);
         }
+    }
+}
+
+#[test]
+fn an_order_waits_for_a_cancel_that_may_clear_an_own_offer_from_its_way() {
+    // The session's own offer is at 60.
+    let mass_cancel = "35=q|11=x|530=1|55=A0/A1|54=2".to_owned();
+    for (earlier, price, waits) in
+        [(mass_cancel, 59, true), (cancel("x", "a"), 60, true), (cancel("x", "a"), 59, false)]
+    {
+        let (mut rig, _) = Rig::resting();
+        rig.ask(&earlier).ask(&order("y", 1, "1", price));
+        assert_eq!(rig.sign_any(QUOTE, false).is_empty(), waits, "{earlier} before {price}");
     }
 }
 
@@ -1077,7 +1091,8 @@ fn no_later_order_is_signed_before_a_mass_cancel_that_must_be_signed_again() {
     for is_forgotten in [false, true] {
         let (mut rig, _) = Rig::resting();
         let [first] = rig.ask("35=q|11=all|530=7").sign(BASE);
-        rig.ask(&order("later", 2, "1", 61));
+        let [of_bids] = rig.sign(QUOTE);
+        rig.answer(&of_bids, 0).ask(&order("later", 2, "1", 61));
         for wait in [0, 2 * PENDING_AFTER_MS] {
             rig.trading.tick_at(&mut rig.wire, wall_clock() + wait);
             rig.sign::<0>(BASE);

@@ -1,0 +1,46 @@
+"""What a client does not know, it never calls safe to sign anew."""
+
+import asyncio
+
+import pytest
+from conftest import NewTrader
+from liar import Liar, silence
+
+import harbourline as hl
+
+MARKET = "BTC/EUR"
+
+
+async def test_a_miss_in_one_accounts_history_says_nothing_of_anothers_action(
+    trader: NewTrader,
+) -> None:
+    payer, stranger = await trader(), await trader()
+    paid = await payer.transfer("EUR", 1, hl.Key.generate().public)
+    lost = paid[:-32] + "0" * 32
+    async with asyncio.timeout(120):
+        while (await payer.fetch_fate(paid)).state != "forgotten":  # noqa: ASYNC110
+            await asyncio.sleep(0.5)
+    assert await payer.resolve(paid) == paid
+    # Accounts are public here, so a search finds it.
+    assert await stranger.resolve(paid) == paid
+    with pytest.raises(hl.OutcomeUnknown, match="`account`"):
+        await stranger.resolve(lost)
+    with pytest.raises(hl.Forgotten):
+        await stranger.resolve(lost, account=payer.account)
+
+
+async def test_a_retry_that_is_not_sent_does_not_advise_signing_anew(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=2)
+    await client.create_order(MARKET, "limit", "buy", 1, 10)
+    liar.hold_requests()
+    with pytest.raises(hl.OutcomeUnknown) as placing:
+        await client.create_order(MARKET, "limit", "buy", 1, 20)
+    liar.instead["Fate"] = liar.instead["request"] = silence
+    with pytest.raises(hl.OutcomeUnknown):
+        await client.create_order(MARKET, "limit", "buy", 1, 30, client_id="edit")
+    del liar.instead["Fate"]
+    with pytest.raises(hl.OutcomeUnknown, match="may have run") as retry:
+        await client.edit_order(placing.value.id, MARKET, "limit", "buy", 1, 30, client_id="edit")
+    assert "try again" not in str(retry.value)
