@@ -1,4 +1,4 @@
-# With `seal=True`, Python's broker learned whose orders they were
+# With `seal=True`, Python showed its broker its key
 
 **Fixed.**
 
@@ -8,8 +8,12 @@
 
 **Cause.** Python gives an order's `timestamp` as the time of its receipt. When the client moved onto the Rust core, it began to read that receipt, which is private.
 
-**Fix.** Only the commit's header is needed. The client now fetches that commit's public part, with no pass, whether or not it seals. Skipping the read under `seal` would have made the timestamp depend on an option.
+**Fix.** With `seal`, the client does not read it.
 
-**Cost.** None. A program that also reads its balances or orders through that broker still shows it its key.
+Our first fix read the commit's public part, with no pass, for every client. But a commit with only private records has no such part. So orders lost their time, and with a URL down each bid waited 3 s for that denial. `clients7-one-broker-down-delays-started-orders` showed it, and `test_an_order_has_the_time_of_its_receipt` now would.
+
+**Cost.** A sealed order's `timestamp` may be that of its answer, which is a few commits later.
+
+**What a broker still learns.** The client sends no key, but an order's answer names its account, and passes through the broker in the clear. So your own broker knows whose an order was once it has run, as [Privacy](../../docs/privacy.md) says, and can guess that later ones in that session are the same account's. Hiding that would take answers that members encrypt for the client.
 
 **Test.** Python's `test_nor_after_its_orders_have_traded`.

@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 from conftest import BINARY, Dev, NewTrader
-from liar import Call, Liar
+from liar import Call, Liar, silence
 
 import harbourline as hl
 
@@ -54,7 +54,14 @@ async def test_claims_are_listed(maker: hl.Client, trader: NewTrader, bought: st
     assert [it.place for it in await maker.fetch_claims(offer.id)] == places
 
 
-async def test_an_order_that_has_yet_to_arrive_has_no_receipt(
+async def test_a_proof_is_made(dev: Dev, trader: NewTrader) -> None:
+    maker = await trader([*dev.urls[:2], f"{dev.urls[0]}/down"], timeout=4)
+    offer = await maker.create_order(MARKET, "limit", "sell", 1, 900)
+    claim = await (await trader()).create_order(MARKET, "limit", "buy", 1, 900, time_in_force="IOC")
+    assert (await maker.prove("claims", offer.id, claim.id)).holds
+
+
+async def test_the_receipt_of_an_order_that_has_yet_to_arrive_is_waited_for(
     dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
     client = await trader([liar.url, f"{dev.urls[0]}/down"])
@@ -63,12 +70,18 @@ async def test_an_order_that_has_yet_to_arrive_has_no_receipt(
     await liar.until_asked("request")
     await liar.until_asked("Mentions")
     assert placing.id
-    with pytest.raises(hl.NotKept):
-        await client.fetch_receipt(placing.id)
+    fetching = asyncio.ensure_future(client.fetch_receipt(placing.id))
+    await liar.until_asked("Fate", len(liar.calls("Fate")) + 6)
     liar.heal()
     await liar.deliver(held[0])
-    with suppress(hl.OutcomeUnknown, hl.NeverRan, hl.Refused):  # It may have come too late.
-        await placing.answer()
+    assert (await fetching).id == (await placing.answer()).id
+
+
+async def test_a_started_orders_answer_waits_for_no_search(trader: NewTrader, liar: Liar) -> None:
+    client = await trader([liar.url], timeout=600)
+    liar.instead["Mentions"] = silence
+    placing = client.start_order(hl.OrderRequest(MARKET, "sell", 1, 900))
+    assert (await placing.receipt()).id == (await placing.answer()).id
 
 
 async def test_one_busy_answer_of_the_only_broker_ends_no_fetch(

@@ -261,6 +261,13 @@ async def test_nor_when_it_asks_what_became_of_a_seal_that_is_kept_back(
     assert client.account in str([call.message for call in liar.asked])
 
 
+async def test_an_order_has_the_time_of_its_receipt(trader: NewTrader) -> None:
+    client = await trader()
+    for _ in range(5):
+        order = await client.create_order(MARKET, "limit", "buy", "0.1", 10)
+        assert order.timestamp == (await client.fetch_receipt(order.id)).timestamp
+
+
 async def test_a_private_answer_is_found_through_its_fate(trader: NewTrader, liar: Liar) -> None:
     async def keep_the_answer(call: Call) -> None:
         await liar.deliver(call)

@@ -31,13 +31,15 @@ async def test_a_read_names_the_fills_that_it_leaves_out(dev: Dev, trader: NewTr
     await taker.fetch_balance()
     others = [peer for peer in EVERYONE if peer not in EUR]
     with fault(dev, EUR, "filter", {"deaf_to": others}, {}):
-        buying = asyncio.ensure_future(
-            taker.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
-        )
+        placing = taker.start_order(hl.OrderRequest(MARKET, "buy", 1, 1000, "IOC"))
+        buying = asyncio.ensure_future(placing.answer())
         async with asyncio.timeout(60):
             while not (held := (await taker.fetch_balance(["EUR"]))["EUR"]).in_doubt:
                 assert not buying.done()
         assert (held.used, held.consistent) == (1000, False)
+        order = await taker.fetch_order(placing.id or "")
+        assert (order.status, len(order.in_doubt)) == ("open", 1)
+        assert [*order.in_doubt] == [*held.in_doubt]
     await asyncio.gather(buying, return_exceptions=True)
     after = await taker.fetch_balance()
     assert after["EUR"].consistent

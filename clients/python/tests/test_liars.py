@@ -12,10 +12,15 @@ from conftest import Dev, NewTrader
 from liar import (
     Call,
     Handler,
+    Json,
     Liar,
+    Lie,
     after,
     denying,
+    keeping,
     lying,
+    parts,
+    records,
     silence,
 )
 
@@ -55,6 +60,7 @@ async def last_change(client: hl.Client) -> hl.Change:
         *[(lie, 3, 3) for lie in ("private", "pruned", "away")],
         *[("private", liars, 3) for liars in (2, 7, 15)],
         ("private", 7, 0.2),
+        ("pruned", 7, 3),
         ("private", 2, 7),
     ],
 )
@@ -105,8 +111,8 @@ async def test_nor_one_that_fails_for_half_a_second(
         (3, ["mute"], hl.HistoryAway),
         (3, [silence], hl.HistoryAway),
         (3, ["away"], hl.HistoryAway),
-        (2, ["down"], hl.Unavailable),
-        (1, [silence] * 3, hl.Unavailable),
+        (2, ["down"], hl.HistoryAway),
+        (1, [silence] * 3, hl.HistoryAway),
         (0, ["down"], hl.Unavailable),
     ],
 )
@@ -211,3 +217,45 @@ async def test_orders_do_not_overtake_the_cancels_that_free_their_funds(trader: 
     cancels = [hl.CancelRequest(it.id) for it in await client.create_orders(asks)]
     outcomes = await client.batch([*cancels, *asks])
     assert [type(it) for it in outcomes] == [hl.Cancellation] * 100 + [hl.Order] * 100
+
+
+@pytest.mark.parametrize("count", [4, 15])
+async def test_liars_do_not_keep_an_order_from_an_honest_broker(
+    dev: Dev, trader: NewTrader, count: int
+) -> None:
+    async with AsyncExitStack() as stack:
+        liars = [await stack.enter_async_context(lying(dev.urls[n % 12])) for n in range(count)]
+        for liar in liars:
+            liar.instead["request"] = denying("overloaded")
+        client = await trader([*(it.url for it in liars), dev.urls[0]])
+        await client.fetch_balance()
+        for _ in range(3):
+            assert (await client.create_order(MARKET, "limit", "buy", 1, 10)).status == "open"
+
+
+async def test_no_liar_hides_the_claims_on_an_offer_that_has_ended(
+    dev: Dev, trader: NewTrader
+) -> None:
+    maker, taker = await trader(), await trader()
+    offer = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    for _ in range(2):
+        await taker.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
+    await maker.cancel_order(offer.id)
+    hide = keeping(lambda it: all(parts(record)[0] != "Claimed" for record in records(it)))
+
+    def hiding_in_searches(liar: Liar) -> Lie:
+        def lie(message: Json) -> Json:
+            kind, body = parts(message)
+            tokens = [it.body["token"] for it in liar.calls("Mentions")]
+            return hide(message) if kind == "Fetched" and body["token"] in tokens else message
+
+        return lie
+
+    async with AsyncExitStack() as stack:
+        liars = [await stack.enter_async_context(lying(url)) for url in dev.urls[:5]]
+        for liar in liars:
+            liar.lie = hiding_in_searches(liar)
+        with pytest.raises(hl.CannotTell):
+            await (await trader([liars[0].url])).fetch_claims(offer.id)
+        reader = await trader([*(it.url for it in liars), dev.urls[5]])
+        assert len(await reader.fetch_claims(offer.id)) == 2

@@ -96,6 +96,20 @@ test("after two lost answers, a market order's retry is not called another actio
   await assert.rejects(carol.resolve({ id: signed[0].id }), { code: "client_id_used", mightRun: false });
 });
 
+test("a stream that fails says where to resume", async (context) => {
+  const [bob, link] = [await clientOf(context, net, net.secret("bob")), await relay(context, net.urls[1])];
+  const watcher = await clientOf(context, net, net.secret("bob"), { brokers: [link.url], timeoutMs: 3000 });
+  const stream = watcher.watchMyTrades({ market });
+  await stream.ready;
+  link.cut.down = true;
+  const missed = await bob.createOrder(ioc);
+  const { resume } = await stream.next().catch((error) => error);
+  assert.ok(resume);
+  const again = bob.watchMyTrades({ market, after: resume });
+  assert.equal((await again.next()).value.id, missed.trades[0].id);
+  again.stop();
+});
+
 test("a page from elsewhere cannot use the trader's own program", async () => {
   const status = (origin, host) =>
     new Promise((resolve) => {

@@ -69,4 +69,16 @@ test("clients trade and verify through handovers, a successor, a new asset and p
   await assert.rejects(late.fetchOrder({ id: first.id }), { code: "not_kept" });
   await assert.rejects(late.resolve({ id: first.id }), { code: "pruned", mightRun: true });
   assert.equal((await late.cancelOrder({ id: old.id })).released, "0.0005");
+
+  // A page by time leaves out the trades that settle while it is read, and its cursor must lead to them.
+  const [pages, query] = [[], { market, limit: 1000 }];
+  await bank.createOrder({ market, side: "sell", amount: "0.1", price: "60020" });
+  const buying = (async () => {
+    for (let left = 200; left > 0 && pages.length < 10; left--) await late.createOrder({ market, side: "buy", amount: "0.0005", price: "60020", timeInForce: "ioc" });
+  })();
+  while (pages.length < 10) pages.push(await late.fetchMyTrades({ ...query, since: 0 }));
+  await buying;
+  const ids = (...lists) => lists.flatMap(({ trades }) => trades.map(({ id }) => id)).sort();
+  const all = ids(await late.fetchMyTrades(query));
+  for (const page of pages) assert.deepEqual(ids(page, await late.fetchMyTrades({ ...query, after: page.cursor })), all);
 });

@@ -397,12 +397,24 @@ async fn from_the_base(
 ) -> Result<Trades> {
     let start = "0".parse().map_err(|_| Error::Nonsense)?;
     let Backlog { mut trades, next, lacks_fees, .. } = backlog(cx, units, start).await?;
+    let mut cursor = next.to_string();
+    // Trades need not have settled in the order of their times, so a cursor must say both.
+    if let Some(until) = page.until {
+        let own = |trade: &Trade| in_base(&trade.cursor).unwrap_or(start);
+        let first = trades.iter().take_while(|it| Some(it.time) < since).last().map_or(start, own);
+        if trades.iter().any(|it| it.time >= until) {
+            cursor = first.without_those_to(until, start).to_string();
+        }
+        for trade in &mut trades {
+            trade.cursor = Some(first.without_those_to(trade.time, own(trade)).to_string());
+        }
+    }
     trades.retain(|it| Some(it.time) >= since && page.until.is_none_or(|end| it.time < end));
     trades.sort_by_key(|it| it.time);
     if since.is_none() {
         trades.drain(..trades.len().saturating_sub(limit));
     }
-    let (cursor, in_doubt) = (next.to_string(), texts(&page.in_doubt));
+    let in_doubt = texts(&page.in_doubt);
     let (until, is_away) = (page.until, lacks_fees);
     Ok(Trades { trades, cursor, has_more: false, until, is_pruned: false, is_away, in_doubt })
 }
@@ -472,6 +484,7 @@ pub async fn watch_my_trades(cx: &Context, watch: TradeWatch) -> Result<Stream<T
 
 pub async fn fetch_order_trades(cx: &Context, ById { id }: ById) -> Result<Vec<Trade>> {
     let id = cx.id(&id).await?;
-    let life = crate::lives::find(cx, id).await?.ok_or(Error::NotOpen(id))?;
+    let mut life = crate::lives::find(cx, id).await?.ok_or(Error::NotOpen(id))?;
+    life.check_trades(cx, id).await?;
     life.trades().map(|it| settled(cx, it)).collect()
 }

@@ -290,8 +290,7 @@ impl Context {
             return Some(holder.header().time);
         }
         // The order has run, so no failure may take the place of its answer, or hold that up for long.
-        // A read with a pass would tell the broker whose order a seal has held.
-        let read = self.manner.dates_orders.then(|| self.time_of(at))?;
+        let read = self.manner.dates_orders.then(|| self.time_of(at, true))?;
         client::rt::timeout(std::time::Duration::from_secs(3), read).await.ok()?.ok()
     }
 

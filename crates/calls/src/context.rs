@@ -261,8 +261,12 @@ impl Context {
         Ok(Moment { at, ago, heights })
     }
 
-    /// The time of a record's commit. The read shows no key.
-    pub async fn time_of(&self, at: harbourline_types::RecordRef) -> Result<Millis, Error> {
+    /// The time of a record's commit. One that is not `own` may be private.
+    pub async fn time_of(
+        &self,
+        at: harbourline_types::RecordRef,
+        own: bool,
+    ) -> Result<Millis, Error> {
         let (group, height) = (at.group, at.height);
         let time = {
             let mut times = lock(&self.times);
@@ -272,10 +276,16 @@ impl Context {
             times.entry((height, group)).or_default().clone()
         };
         let read = || async {
-            let (select, client) =
-                (Select::Public { claims_on: None }, self.client.reading_as_nobody());
+            let select = match own {
+                true => Select::Records(vec![at.index]),
+                false => Select::Public { claims_on: None },
+            };
             let fetch = Fetch { group, height, select };
-            match client.request(|core, now| core.fetch(now, fetch, Options::default())).await? {
+            match self
+                .client
+                .request(|core, now| core.fetch(now, fetch, Options::default()))
+                .await?
+            {
                 Reply::Records(proven) => Ok(proven.header().time),
                 _ => Err(Error::Nonsense),
             }

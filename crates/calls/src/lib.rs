@@ -14,6 +14,7 @@ mod shapes;
 mod account;
 mod answers;
 mod base_start;
+mod batches;
 mod candles;
 mod context;
 mod edits;

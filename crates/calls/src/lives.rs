@@ -6,7 +6,7 @@ use crate::failure::Result;
 use crate::order_watch::BareOrder;
 use crate::orders::Order;
 use crate::placing::{TimeInForce, options_of};
-use crate::shapes::word;
+use crate::shapes::{texts, word};
 use crate::units::value_of;
 use harbourline_client::{AccountCommit, Error, SettledTrade, Signed, Unserved};
 use harbourline_types::{
@@ -39,6 +39,8 @@ pub struct Life {
     /// What its close said that it had filled, and whether that released any of it.
     close: Option<(Lots, bool)>,
     pub is_older_than_history: bool,
+    /// The undecided fills of the read that its history was walked back from.
+    in_doubt: Vec<types::FillId>,
 }
 
 fn order_of(record: &Record) -> Option<ActionId> {
@@ -50,6 +52,19 @@ fn order_of(record: &Record) -> Option<ActionId> {
         Record::Released { order, .. } => Some(*order),
         _ => None,
     }
+}
+
+/// Whether each trade has one of `limits`, and none of those is passed in price or size.
+fn keep_within(trades: &[Limit], limits: &[Limit]) -> bool {
+    let mut left = limits.to_vec();
+    trades.iter().all(|trade| {
+        let limit = left.iter_mut().find(|it| (it.market, it.side) == (trade.market, trade.side));
+        limit.is_some_and(|limit| {
+            let fits = trade.lots <= limit.lots && limit.side.accepts(limit.price, trade.price);
+            limit.lots = limit.lots.saturating_sub(trade.lots);
+            fits
+        })
+    })
 }
 
 /// The orders that `commit` placed, filled, reduced or ended, each once.
@@ -178,7 +193,9 @@ impl Walk {
         loop {
             if let Some(id) = self.placed.pop_front() {
                 match self.lives.all.remove_entry(&id) {
-                    Some(found) => return Ok(Some(found)),
+                    Some((id, life)) => {
+                        return Ok(Some((id, Life { in_doubt: self.in_doubt.clone(), ..life })));
+                    }
                     None => continue,
                 }
             }
@@ -357,6 +374,23 @@ impl Life {
         Ok(())
     }
 
+    /// Fails if its certified trades go past what was signed, which takes several faulty members.
+    pub async fn check_trades(&mut self, cx: &Context, id: ActionId) -> Result<()> {
+        self.complete(cx, id).await?;
+        let limits = self.limits(&cx.genesis, id.group);
+        let traded = self.trades.iter().map(|it| &it.trade);
+        let traded = Vec::from_iter(traded.map(|it| Limit {
+            market: it.id.market,
+            side: it.side,
+            price: it.price,
+            lots: it.lots,
+        }));
+        match self.signed.is_none() && limits.is_empty() || keep_within(&traded, &limits) {
+            true => Ok(()),
+            false => Err(Error::Conflict(id).into()),
+        }
+    }
+
     /// One for each side of a market that it pays for in `asset`. Only a sweep has several.
     fn limits(&self, genesis: &Genesis, asset: GroupId) -> Vec<Limit> {
         let Some(signed) = &self.signed else {
@@ -466,7 +500,7 @@ impl Life {
                 .iter()
                 .map(|it| cx.trade(&it.trade, it.time, Some(it.at)))
                 .collect::<Result<_>>()?,
-            in_doubt: Vec::new(),
+            in_doubt: texts(self.in_doubt.iter().filter(|_| is_open)),
             market: units.name.clone(),
             side: limit.side.into(),
             status,
@@ -500,4 +534,14 @@ impl Life {
             changed_at: self.changed_at,
         })
     }
+}
+
+#[test]
+fn trades_must_keep_to_their_orders_side_price_and_size() {
+    let bid =
+        |price, lots| Limit { market: types::MarketId(0), side: types::Side::Buy, price, lots };
+    let keeps = |trades: &[Limit]| keep_within(trades, &[bid(100, 5)]);
+    assert!(keeps(&[bid(99, 2), bid(100, 3)]));
+    assert!(!keeps(&[bid(99, 2), bid(101, 3)]) && !keeps(&[bid(99, 3), bid(100, 3)]));
+    assert!(!keeps(&[Limit { side: types::Side::Sell, ..bid(100, 1) }]));
 }

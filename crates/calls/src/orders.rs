@@ -264,9 +264,6 @@ async fn placed_in(
             Err(error) => return Err(error.into()),
         }
     }
-    for order in found.iter_mut().filter(|it| it.status.is_open()) {
-        order.in_doubt = texts(&walk.in_doubt);
-    }
     // An order stays open for longer than its receipt is kept.
     if cut.is_some() && !only_ended {
         let listed = BTreeSet::from_iter(found.iter().map(|it| it.id.clone()));

@@ -1,13 +1,13 @@
 //! New orders: from their terms to an action, what they would cost, and their answers.
 
-use crate::answers::{Answer, Outcome, Placed};
+use crate::answers::{Answer, Placed};
 use crate::context::{Context, lock, parse_some};
 use crate::failure::{Code, Failure, Result, bad};
 use crate::orders::Receipt;
 use crate::shapes::Side;
 use crate::table::Stream;
 use crate::units::{Money, Units};
-use futures_util::{StreamExt, future::try_join_all, stream};
+use futures_util::{StreamExt, stream};
 use harbourline_client::pricing::{self, Quantity, Unpriced};
 use harbourline_client::{Error, Options};
 use harbourline_types::{self as types, Action, Fate, Level, Limit, Millis, Order, Reason, limits};
@@ -65,10 +65,6 @@ given! {
         pub inherits: Option<String>,
         /// Has a market order that meets an empty book refused, which leaves its client id free.
         pub needs_offers: Option<bool>,
-    }
-
-    pub struct NewOrders {
-        pub orders: Vec<NewOrder>,
     }
 
     pub struct WhatIf {
@@ -402,18 +398,11 @@ async fn place(cx: &Context, new: &NewOrder) -> Result<Placed> {
     }
 }
 
-pub async fn create_orders(cx: &Context, NewOrders { orders }: NewOrders) -> Result<Vec<Outcome>> {
-    let cx = &cx.in_turn(&None).await?;
-    orders.iter().try_for_each(|it| cx.note_name(&it.client_id))?;
-    let actions = try_join_all(orders.iter().map(|it| it.action(cx))).await?;
-    crate::trading::send_all(cx, actions, orders.iter().map(Some).collect()).await
-}
-
 pub async fn start_order(cx: &Context, new: NewOrder) -> Result<Stream<Progress>> {
     let cx = &cx.in_turn(&new.client_id).await?;
     let (action, trader) = (new.action(cx).await?, cx.trader()?.clone());
     let signed = action.0.clone();
-    let sent = cx.client.send(&trader, vec![action]).await?.pop().ok_or(Error::Closed)??;
+    let mut sent = cx.client.send(&trader, vec![action]).await?.pop().ok_or(Error::Closed)??;
     let (cx, first) = (cx.clone(), Progress::Sent { id: sent.id.to_string() });
     let rest = async move {
         let receipt = sent.receipt(&trader).await.ok().flatten();

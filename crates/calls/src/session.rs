@@ -58,7 +58,7 @@ struct Call {
     /// Seals every action, and hides its key.
     #[serde(default)]
     seals: bool,
-    /// Has an order's answer wait for its `placedAt`, which may take a read.
+    /// Has an order's answer wait for its `placedAt`, which may take a read. That shows the key, so `seals` does without.
     #[serde(default)]
     dates_orders: bool,
 }
@@ -187,7 +187,7 @@ impl Session {
         }
         let client = if call.seals { client.sealing() } else { client };
         let (has_turn, ago) = (call.turn.is_some(), call.ago_ms.map(span).unwrap_or_default());
-        let (dates_orders, heights) = (call.dates_orders, call.heights.clone());
+        let (dates_orders, heights) = (call.dates_orders && !call.seals, call.heights.clone());
         let manner = Manner { has_turn, dates_orders, ago, heights };
         Ok(Context::new(client, self.shared.clone(), trader, account.or(key), manner))
     }

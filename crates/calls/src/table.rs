@@ -2,6 +2,7 @@
 
 use crate::account::{self, *};
 use crate::answers::*;
+use crate::batches::{self, *};
 use crate::candles::{self, *};
 use crate::context::Context;
 use crate::edits::{self, *};
@@ -69,7 +70,7 @@ table! {
         /// Places a limit or market order, and gives its verified answer.
         createOrder(NewOrder) -> Placed = placing::create_order;
         /// Places orders under one signature for each asset. Each succeeds or fails by itself.
-        createOrders(NewOrders) -> Vec<Outcome> = placing::create_orders;
+        createOrders(NewOrders) -> Vec<Outcome> = batches::create_orders;
         /// What an order would cost and fill. Nothing is signed.
         previewOrder(WhatIf) -> Preview = placing::preview_order;
         /// Trades with one named offer.
@@ -77,7 +78,7 @@ table! {
         /// Fills every leg or none.
         sweep(Sweep) -> Placed = trading::sweep;
         /// Sends actions together. Those for one asset run in the order given.
-        batch(Batch) -> Vec<Outcome> = trading::batch;
+        batch(Batch) -> Vec<Outcome> = batches::batch;
         /// Points out two offers that cross, and says whether that opened a fill.
         match(Cross) -> bool = trading::match_offers;
         /// Changes an open order's price or size.

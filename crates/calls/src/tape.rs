@@ -150,6 +150,11 @@ impl Cursor {
         Cursor { place: (sequence, AFTER_ALL), shown: None }
     }
 
+    /// The same, less the trade at `last` with this `time`, and all that are dated earlier.
+    pub fn without_those_to(self, time: Millis, last: Cursor) -> Cursor {
+        Cursor { shown: Some((time, last.place)), ..self }
+    }
+
     /// The last change that lies wholly behind it.
     pub fn whole(&self) -> u64 {
         self.place.0.saturating_sub(u64::from(self.place.1 != AFTER_ALL))
@@ -207,7 +212,7 @@ async fn rows(
     {
         let time = match print.time {
             Some(time) => time,
-            None => match cx.time_of(print.record).await {
+            None => match cx.time_of(print.record, false).await {
                 Ok(time) => time,
                 Err(Error::Unserved(why)) if why.ends_history() => {
                     *cut = Some(cut.filter(|it| *it == Unserved::Away).unwrap_or(why));

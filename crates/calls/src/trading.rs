@@ -2,10 +2,8 @@
 
 use crate::answers::{Acknowledged, Answer, Outcome, Placed, TakenBack, Transferred};
 use crate::context::{Context, parse, parse_some};
-use crate::edits::{OrderEdit, Reduction};
 use crate::failure::{Code, Result, bad};
-use crate::names::ByClientId;
-use crate::placing::{Fee, NewOrder, fee_of, unless_market_order};
+use crate::placing::{Fee, fee_of, unless_market_order};
 use crate::shapes::{ById, Side};
 use futures_util::future::{join_all, try_join_all};
 use harbourline_client::{self as client, Delay, Error, Options, SubmitError};
@@ -85,21 +83,6 @@ given! {
         pub client_id: Option<String>,
     }
 
-    /// One action of a batch.
-    pub enum Step {
-        CreateOrder(Box<NewOrder>),
-        EditOrder(OrderEdit),
-        ReduceOrder(Reduction),
-        CancelOrder(ById),
-        CancelOrderByClientId(ByClientId),
-        Take(Take),
-        Transfer(Payment),
-    }
-
-    pub struct Batch {
-        pub actions: Vec<Step>,
-    }
-
     pub struct Cross {
         pub market: String,
         /// The ids of two offers that cross.
@@ -131,7 +114,7 @@ pub async fn take_turn(cx: &Context, Turn { is_stop }: Turn) -> Result<u64> {
     Ok(cx.client.take_turn(is_stop).await?)
 }
 
-async fn cancel(cx: &Context, id: &str) -> Result<Signable> {
+pub async fn cancel(cx: &Context, id: &str) -> Result<Signable> {
     Ok((Action::Cancel { order: cx.id(id).await? }, Options::default()))
 }
 
@@ -195,7 +178,7 @@ pub async fn cancel_all_orders_after(
 }
 
 impl Take {
-    async fn action(&self, cx: &Context) -> Result<Signable> {
+    pub async fn action(&self, cx: &Context) -> Result<Signable> {
         let units = cx.market(&self.market, Some(self.side.into())).await?;
         let (limit, offer) =
             (units.limit(self.side, &self.amount, &self.price)?, parse(&self.offer)?);
@@ -231,7 +214,7 @@ pub fn payee(text: &str) -> Result<Account> {
 }
 
 impl Payment {
-    async fn action(&self, cx: &Context) -> Result<Signable> {
+    pub async fn action(&self, cx: &Context) -> Result<Signable> {
         let (group, to) = (cx.asset(&self.asset).await?, payee(&self.to)?);
         if cx.genesis[group].reserve == Some(to) && to == cx.account()? {
             return Err(bad(format!("{to} is the reserve itself, and no customer's account")));
@@ -261,68 +244,6 @@ pub async fn withdraw(cx: &Context, withdrawal: Withdrawal) -> Result<Transferre
     let to =
         reserve.ok_or_else(|| bad(format!("{asset} has no issuer to withdraw to")))?.to_string();
     transfer(cx, Payment { asset, amount, to, memo, client_id, first_tried: None }).await
-}
-
-pub async fn batch(cx: &Context, Batch { actions }: Batch) -> Result<Vec<Outcome>> {
-    let cx = &cx.in_turn(&None).await?;
-    for step in &actions {
-        match step {
-            Step::CreateOrder(it) => cx.note_name(&it.client_id)?,
-            Step::EditOrder(OrderEdit { client_id, .. })
-            | Step::Take(Take { client_id, .. })
-            | Step::Transfer(Payment { client_id, .. }) => cx.note_name(client_id)?,
-            _ => {}
-        }
-    }
-    let each = actions.iter().map(|step| async move {
-        match step {
-            Step::CreateOrder(it) => it.action(cx).await,
-            Step::EditOrder(it) => it.action(cx).await,
-            Step::ReduceOrder(it) => it.action(cx).await,
-            Step::CancelOrder(it) => cancel(cx, &it.id).await,
-            Step::CancelOrderByClientId(it) => Ok((it.action(cx).await?, Options::default())),
-            Step::Take(it) => it.action(cx).await,
-            Step::Transfer(it) => it.action(cx).await,
-        }
-    });
-    let orders = actions.iter().map(|step| match step {
-        Step::CreateOrder(it) => Some(&**it),
-        _ => None,
-    });
-    send_all(cx, try_join_all(each).await?, orders.collect()).await
-}
-
-/// `orders` has the terms of each action that is a new order.
-pub async fn send_all(
-    cx: &Context,
-    actions: Vec<Signable>,
-    orders: Vec<Option<&NewOrder>>,
-) -> Result<Vec<Outcome>> {
-    let orders: Vec<_> =
-        orders.into_iter().zip(&actions).map(|(new, it)| Some((new?, it.0.clone()))).collect();
-    let sent = cx.client.send(cx.trader()?, actions).await?;
-    let each = sent.into_iter().zip(orders).map(|(sent, order)| async move {
-        let sent = match sent {
-            Ok(sent) => sent,
-            Err(error) => return Outcome::Error(error.into()),
-        };
-        let id = sent.id;
-        let shown = async {
-            let result = sent.answer().await;
-            match &order {
-                Some((new, signed)) => new.finish(cx, signed, result).await,
-                None => cx.show(result).await,
-            }
-        };
-        match shown.await {
-            Ok(answer) => Outcome::Answer(answer),
-            Err(mut failure) => {
-                cx.weigh_for(id, &mut failure);
-                Outcome::Error(failure)
-            }
-        }
-    });
-    Ok(join_all(each).await)
 }
 
 pub async fn match_offers(cx: &Context, Cross { market, buy, sell }: Cross) -> Result<bool> {

@@ -191,9 +191,7 @@ pub enum SubmitError {
     TooManyPending,
     #[error("a handover has ended the locks of this seal; read the new ones and seal again")]
     StaleLocks,
-    #[error(
-        "a group of its batch did not tell its time, so only the cancels that could go were sent"
-    )]
+    #[error("its group did not tell its time, so this was not sent")]
     HeldBack,
     #[error("a call that came later has taken back its client id, so this was not sent")]
     TakenBack,

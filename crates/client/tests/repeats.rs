@@ -428,3 +428,18 @@ async fn an_order_that_was_called_for_before_a_cancel_by_its_client_id_is_never_
     waiting.act(&trader, order(PostOnly), named(8)).await.unwrap();
     assert!(!client.act(&trader, order(PostOnly), named(7)).await.unwrap().is_repeat);
 }
+
+#[tokio::test]
+async fn history_shows_a_transfer_that_was_paid_under_an_id_that_only_looks_the_same() {
+    let served = Served::start(Manner::Honest).await;
+    let trader = Trader::new(fixture::trader_key(0));
+    let pay = |id: &str| {
+        let options = Options { client_id: id.parse().ok(), ..Options::in_group(GroupId(0)) };
+        served.client.act(&trader, Action::Transfer { to: rival().owner, amount: 5 }, options)
+    };
+    let first = pay("s\u{435}pa 1").await.unwrap();
+    served.brokers().ledger.knows_ids_from = 1;
+    let again = pay("sepa 1").await.unwrap();
+    assert_eq!((again.id, again.is_repeat), (first.id, true));
+    assert!(!pay("sepa 2").await.unwrap().is_repeat);
+}

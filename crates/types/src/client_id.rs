@@ -51,6 +51,16 @@ impl ClientId {
         Some(twins(&spelling)).filter(|look| !look.is_ascii()).map_or(spelling, Cow::Owned)
     }
 
+    /// Whether a reader would take the two for one. Formats 5 and 6 let both run.
+    pub fn resembles(&self, other: &ClientId) -> bool {
+        use hidden::{controls, has_no_width};
+        let seen = |id: &ClientId| {
+            let shown = id.spelling().replace(|it| controls(it) || has_no_width(it), "");
+            Vec::from_iter(twins(&shown).split_whitespace().map(str::to_owned))
+        };
+        seen(self) == seen(other)
+    }
+
     /// Whether a new action may take it. Any other hides something, as an id does that was read with its
     /// file's line ending, or passes for ASCII, or has a character that every font shows as a box.
     pub fn is_plain(&self) -> bool {
@@ -196,6 +206,7 @@ mod tests {
         ] {
             let (one, other) = (id(one), id(other));
             assert!(one.look() == other.look() || !other.is_plain(), "{one} and {other}");
+            assert!(one.resembles(&other) || one.0.contains('\u{e000}'), "{one} and {other}");
         }
     }
 

@@ -99,7 +99,8 @@ impl<T> Certified<T> {
     /// The undecided fills that a reading may leave out, though its group has waited for them (S2).
     pub fn in_doubt(&self) -> Vec<harbourline_types::FillId> {
         let readings = self.proof.records().iter().filter_map(|(_, record)| record.reading());
-        readings.flat_map(|reading| reading.in_doubt).copied().collect()
+        let fills = readings.flat_map(|reading| reading.in_doubt).copied();
+        std::collections::BTreeSet::from_iter(fills).into_iter().collect()
     }
 }
 

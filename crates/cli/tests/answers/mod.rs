@@ -359,7 +359,7 @@ async fn a_bid_is_saved_and_a_quote_is_answered_while_their_keeper_is_paused() {
     let actions = [false, true]
         .map(|quote| (Action::Place(bid.clone()), Options { quote, ..Options::default() }));
     let mut sent = client.send(&trader, actions.into()).await.unwrap().into_iter().flatten();
-    let (plain, quote) = (sent.next().unwrap(), sent.next().unwrap());
+    let (mut plain, quote) = (sent.next().unwrap(), sent.next().unwrap());
     let receipt = plain.receipt(&trader).await.unwrap().unwrap();
     assert_eq!((receipt.value.offer, receipt.value.claiming), (Some(limit), true));
     assert!(matches!(quote.answer().await.unwrap().record, Record::Escrowed(_)));

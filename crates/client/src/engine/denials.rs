@@ -3,11 +3,11 @@
 
 use super::Core;
 use super::broker::Broker;
-use super::jobs::{Attempt, Excuse, Job, Wait};
+use super::jobs::{Attempt, Excuse, Job, Wait, Work};
 use super::pace::{MS, SECOND};
 use super::retry::LONGEST_GAP;
 use crate::Ticket;
-use harbourline_types::{Micros, PeerId, Reason};
+use harbourline_types::{Micros, PeerId, Reason, Select};
 use std::time::Duration;
 
 /// The least that a slow broker gets to serve what others have denied, if the call has that long.
@@ -34,11 +34,20 @@ impl Job {
         self.attempt_at(peer).and_then(|it| it.excuse).is_some_and(Excuse::is_denial)
     }
 
-    /// When `broker` has had its time. One that is down may be back before the call ends.
+    /// What most of those that have denied it say.
+    pub(super) fn commonest_denial(&self) -> Option<Excuse> {
+        let denials =
+            || self.attempts.iter().filter_map(|it| it.excuse).filter(|it| it.is_denial());
+        denials().max_by_key(|denial| denials().filter(|other| other == denial).count())
+    }
+
+    /// When `broker` has had its time. One that is down may be back before the call ends. But every
+    /// search ends in a denial, so a search waits for no such broker.
     fn gives_up_on(&self, broker: &Broker, now: Micros) -> Micros {
         let whole = self.hears_out_for.unwrap_or(SLOW_WITNESS);
+        let is_search = matches!(&self.work, Work::Fetch(it, _) if matches!(it.select, Select::Mentions { .. }));
         self.first_sent
-            + match now < broker.waited_out_until {
+            + match is_search && broker.is_absent() || now < broker.waited_out_until {
                 false => whole,
                 true if broker.is_absent() => 0,
                 true => whole.min(SLOW_WITNESS),

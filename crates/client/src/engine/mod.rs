@@ -39,6 +39,7 @@ pub use access::{Access, Reader};
 pub(crate) use broker::WELCOME_WITHIN;
 pub(crate) use citing::HEIGHTS_WITHIN;
 pub(crate) use delay::OUT_OF_REACH;
+pub(crate) use pool::MOST_URLS;
 pub use sealing::may_take;
 pub use signing::Wanted;
 pub use submit::admitting_group;
@@ -259,8 +260,21 @@ impl Core {
         Ok(self.jobs.add(
             fetch.group,
             Work::Fetch(fetch, Purpose::Caller(options.tag)),
-            options.broker.map(|it| self.pool.stand_in(it, self.is_by_url())),
+            options.broker,
         ))
+    }
+
+    /// The broker through which the member of `group` in `seat` is asked, at this `turn` of asking each.
+    pub(crate) fn broker_for(
+        &self,
+        (group, seat): (GroupId, harbourline_types::Seat),
+        turn: usize,
+    ) -> Option<PeerId> {
+        match self.is_by_url() {
+            true => self.pool.named(turn),
+            false => (self.roams() && self.genesis.asset(group).is_some())
+                .then(|| PeerId::new(group, seat)),
+        }
     }
 
     /// Gives up on a read, a match, a fetch or an unopened seal. No event follows.

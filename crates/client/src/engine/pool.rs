@@ -16,7 +16,7 @@ const MOST_EXTRA: usize = 6;
 /// For this long after a call has named a broker, it is kept even beyond that.
 const VISIT_LASTS: Micros = 2_000 * MS;
 /// Further URLs are not used.
-const MOST_URLS: usize = 16;
+pub const MOST_URLS: usize = 16;
 const ADD_GAP: Micros = 50 * MS;
 const SWAP_GAP: Micros = 500 * MS;
 const TIMING_GAP: Micros = 1_000 * MS;
@@ -88,10 +88,9 @@ impl Pool {
         }
     }
 
-    /// Who is asked in a member's place `by_url`, so that to ask each of a group is to ask several brokers.
-    pub fn stand_in(&self, peer: PeerId, by_url: bool) -> PeerId {
-        let other = self.order.get(usize::from(peer.seat().0) % self.order.len().max(1));
-        other.filter(|_| by_url && !self.order.contains(&peer)).map_or(peer, |it| *it)
+    /// The broker in this `place` of those that the caller named, counting round.
+    pub fn named(&self, place: usize) -> Option<PeerId> {
+        self.order.get(place % self.order.len().max(1)).copied()
     }
 
     pub fn member(&self, peer: PeerId) -> Option<&Member> {

@@ -94,14 +94,14 @@ impl Core {
             return true;
         }
         follows.into_iter().for_each(|topic| self.note_opening(topic, peer));
-        let mut session = 0;
+        let (mut session, remembered) = (0, self.remembered_attempts());
         for message in self.messages(number) {
             let message = self.dress(&self.jobs.table[&number], self.pool.seat_of(peer), message);
             session = self.send_copy(number, peer, message);
         }
         let Some(job) = self.jobs.table.get_mut(&number) else { return true };
         let repeat = tried.iter().position(|other| *other == peer);
-        let is_full = tried.len() >= REMEMBERED_ATTEMPTS && job.denial.is_none();
+        let is_full = tried.len() >= remembered && job.denial.is_none();
         if let Some(old) = repeat.or(is_full.then_some(0)) {
             job.attempts.remove(old);
         }
@@ -408,19 +408,21 @@ impl Core {
         true
     }
 
+    /// Any URL may be the one honest broker, so none is forgotten.
+    fn remembered_attempts(&self) -> usize {
+        REMEMBERED_ATTEMPTS.max(if self.is_by_url() { self.pool.most_brokers() } else { 0 })
+    }
+
     /// Whether an honest broker has given `excuse`. Each group may have a liar, so that takes two of one
-    /// group. Nothing proves the group of a URL, so it takes more of those than there are groups.
+    /// group. Nothing proves who is behind a URL, so each counts as a group of its own.
     fn has_honest_word(&self, job: &Job, excuse: Excuse) -> bool {
         let groups = givers(job, excuse);
-        // An honest broker that is too old for some history calls itself busy.
-        let may_be_blind = matches!(job.work, Work::Fetch(..)) && excuse.is_overload();
-        groups.len() > self.genesis.groups().count() && !may_be_blind
-            || groups.iter().enumerate().any(|(at, group)| groups[..at].contains(group))
+        groups.iter().enumerate().any(|(at, group)| groups[..at].contains(group))
     }
 
     /// Who else must be asked before `excuse` is believed: failing an honest one, all within reach.
     pub(super) fn further_witness(&self, job: &Job, excuse: Excuse) -> Option<PeerId> {
-        if self.has_honest_word(job, excuse) || job.attempts.len() >= REMEMBERED_ATTEMPTS {
+        if self.has_honest_word(job, excuse) || job.attempts.len() >= self.remembered_attempts() {
             return None;
         }
         let groups = givers(job, excuse);
@@ -495,26 +497,29 @@ impl Core {
                 return false;
             }
             (Work::Read(_, purpose) | Work::Match(_, purpose) | Work::Fetch(_, purpose), _) => {
+                let (purpose, group) = (*purpose, job.group);
+                let ends_it = matches!(purpose, Purpose::Caller(_));
+                let hears_all = ends_it && self.is_by_url() && last.is_denial();
+                let last = job.commonest_denial().filter(|_| hears_all).unwrap_or(last);
                 let (least, why) = match last {
                     Excuse::Rejected(reason) => (AGREE_ON_REJECTION, Unserved::Rejected(reason)),
                     Excuse::NoSuchHistory => (AGREE_ON_NO_HISTORY, Unserved::NoSuchHistory),
                     Excuse::Away => (AGREE_ON_REJECTION, Unserved::Away),
                     Excuse::Misfit => return false,
                 };
-                if !agreed(least, excuses().filter(|excuse| *excuse == last).count()) {
+                let count = excuses().filter(|excuse| *excuse == last).count();
+                // Once every URL has had its time, the word of fewer is told as unconfirmed.
+                let may_be_few = hears_all
+                    && (why.ends_history() || why.is_final())
+                    && job.hears_out_for != Some(0);
+                if !may_be_few && !agreed(least, count) {
                     return false;
                 }
-                let ends_it = matches!(purpose, Purpose::Caller(_));
-                let lacks_some = self.is_by_url()
-                    && excuses().filter(|it| *it == last).count() < self.pool.most_brokers();
-                let is_doubted = lacks_some && !self.has_honest_word(job, last);
-                // Every walk back through history ends in a denial, so there an honest word is enough.
-                let needs_all =
-                    self.is_by_url() && last.is_denial() && (is_doubted || !why.ends_history());
-                let (purpose, group) = (*purpose, job.group);
+                let lacks_some = self.is_by_url() && count < self.pool.most_brokers();
+                let is_doubted = lacks_some && count <= self.genesis.groups().count();
                 let is_owed =
                     |it: &Attempt| it.excuse != Some(last) && self.pool.holds(it.peer, it.session);
-                if ends_it && needs_all {
+                if hears_all {
                     if self.hears_out(number, last) {
                         return true;
                     }

@@ -207,10 +207,12 @@ impl Core {
         let moves = self.moves_until(wish.first, wish.group).is_some();
         let is_sure = moves && self.is_surely_crowded(wish.group);
         let is_final = |peer| wish.would_confirm(peer) || is_sure && gives(peer);
-        if wish.asked.len() == MOST_ASKED || wish.refusers().any(is_final) {
+        // No two URLs are known to include an honest broker.
+        let asks_all = self.is_by_url();
+        if wish.asked.len() == MOST_ASKED && !asks_all || wish.refusers().any(is_final) {
             return None;
         }
-        let is_agreed = wish.refusers().count() >= AGREE;
+        let is_agreed = wish.refusers().count() >= AGREE && !asks_all;
         let rank = |(peer, broker): (PeerId, &Broker)| {
             let is_new = wish.asked.iter().all(|(other, _)| *other != peer);
             let is_worth_a_try = !is_sure && broker.is_sound() || !moves || !wish.asked.is_empty();

@@ -38,12 +38,7 @@ impl Client {
         self.showing(Access { reader: Some(Reader::Key(trader.clone())), ..Access::default() })
     }
 
-    /// A handle whose reads show no key.
-    pub fn reading_as_nobody(&self) -> Client {
-        self.showing(Access::default())
-    }
-
-    /// A handle for someone who has given this client's one broker a [`Trader::pass`].
+    /// The same for someone who has given this client's one broker a [`Trader::pass`].
     pub fn reading_with(&self, pass: Arc<Pass>) -> Client {
         self.showing(Access { reader: Some(Reader::Pass(pass)), ..Access::default() })
     }

@@ -4,6 +4,7 @@ use super::tries::Tried;
 use super::{Client, Error};
 use crate::rt::timeout;
 use crate::{Answer, Effect, Options, SubmitError, Trader};
+use futures_util::future::join_all;
 use harbourline_types::{
     Action, ActionId, ClientId, Fate, GroupId, Limit, Lots, MarketId, NamedOrder, Query, Reading,
     Reason, Record, Which,
@@ -186,7 +187,7 @@ impl Client {
             (None, None) => return Err(SubmitError::UnknownGroup.into()),
         };
         let mut others = Vec::new();
-        for group in groups {
+        for &group in &groups {
             let options = Options { group: Some(group), ..options };
             let result = self.take_back_in(trader, action.clone(), options).await;
             if result.is_ok() && !has_missed(&result) {
@@ -194,7 +195,16 @@ impl Client {
             }
             others.push(result);
         }
-        // Only both groups' word says that there is none.
+        if options.group.is_none() && action.reduction().is_none() && others.iter().all(has_missed)
+        {
+            for result in self.cancel_sweep(trader, (&action, options), &groups).await? {
+                if result.is_ok() && !has_missed(&result) {
+                    return result;
+                }
+                others.push(result);
+            }
+        }
+        // Only every group's word says that there is none.
         let telling = |result: &Result<Answer, Error>| match result {
             Err(Error::Refused { reason: Reason::UnknownClientId, .. }) => 0,
             _ if has_missed(result) => 1,
@@ -202,6 +212,29 @@ impl Client {
             _ => 3,
         };
         others.into_iter().max_by_key(telling).unwrap_or(Err(Error::Closed))
+    }
+
+    /// A sweep's client id is held by its home, which need be no part of the market that `cancel` names.
+    /// Gives what the groups that were not yet `asked` say, unless that is that they have no such order.
+    async fn cancel_sweep(
+        &self,
+        trader: &Trader,
+        (cancel, options): (&Action, Options),
+        asked: &[GroupId],
+    ) -> Result<Vec<Result<Answer, Error>>, Error> {
+        let homes = self.all_assets().await?.into_iter().filter(|it| !asked.contains(it));
+        let cancel_in = |group| {
+            self.take_back_in(trader, cancel.clone(), Options { group: Some(group), ..options })
+        };
+        let mut results = join_all(Vec::from_iter(homes.map(cancel_in))).await;
+        results.retain(|result| match result {
+            // One that has ended may have been in any market.
+            Ok(Answer { record: Record::NothingToCancel { fate, .. }, .. }) => {
+                matches!(fate, Fate::Pending { .. })
+            }
+            result => !matches!(result, Err(Error::Refused { .. })),
+        });
+        Ok(results)
     }
 
     /// Each asset has its own client ids, so both of a market's groups may have an order under one.

@@ -1,9 +1,11 @@
 //! Ledgers of format 2 forgot a transfer's client id after a minute. So a group that was upgraded from
 //! it cannot judge a try that has no date, or an earlier one, and history has to (O9).
+//! So it is for a transfer like one of format 5 or 6, whose id may have been written another way.
 
 use super::{Client, Error};
 use crate::{AccountCommit, Answer, Effect, Options, Trader, Unserved};
 use harbourline_types::{Account, Action, ActionId, ClientId, GroupId, Millis, Record, RecordRef};
+use hashbrown::HashMap;
 
 /// What history says of a transfer.
 enum Past {
@@ -50,7 +52,7 @@ impl Client {
         }
     }
 
-    /// Those clients took the action's number from its client id.
+    /// Format 2's clients took the action's number from its client id. From format 5 on, history has the text.
     async fn old_transfer(
         &self,
         (asset, from, to): (GroupId, Account, Account),
@@ -58,20 +60,26 @@ impl Client {
         since: Millis,
     ) -> Result<Past, Error> {
         let tag = ActionId::new(asset, 0, &from, name.number()).tag;
-        let mut found = None;
+        let (mut found, mut paid, mut lacks_requests) = (None, HashMap::new(), false);
         let search = |commit: AccountCommit| {
-            found = commit.records().find_map(|(at, record)| match record {
-                Record::Transferred { id, to: paid, .. } if (id.tag, *paid) == (tag, to) => {
-                    Some(Past::Paid(*id, *at))
-                }
+            paid.extend(commit.records().filter_map(|(at, record)| match record {
+                Record::Transferred { id, to: payee, .. } if *payee == to => Some((*id, *at)),
                 _ => None,
-            });
+            }));
+            lacks_requests |= !commit.has_requests();
+            let alike = commit
+                .named_actions()
+                .filter(|it| it.client_id.is_some_and(|id| id != name && id.resembles(&name)));
+            let numbered =
+                commit.records().filter_map(|it| it.1.subject()).filter(|id| id.tag == tag);
+            let mut firsts = alike.map(|it| it.id).chain(numbered);
+            found = firsts.find_map(|id| Some(Past::Paid(id, *paid.get(&id)?)));
             found.is_none() && commit.proven.header().time >= since
         };
         let head = self.balance(asset, from).await?.value.height;
         let cut = self.walk_back((asset, from), head, search).await?;
         match self.cut_after(asset, cut, since).await? {
-            None => Ok(found.unwrap_or(Past::Unpaid)),
+            None => Ok(found.unwrap_or(if lacks_requests { Past::Unknown } else { Past::Unpaid })),
             Some(Unserved::NoSuchHistory) => Ok(Past::Unknown),
             Some(why) => Err(why.into()),
         }

@@ -31,6 +31,7 @@ impl Client {
                 Err(Error::Unserved(Unserved::NoSuchHistory)) => {
                     Err(Error::Delayed { id, delay: Delay::Pruned })
                 }
+                Err(Error::Unserved(Unserved::Away)) => Err(Error::Unresolved(id)),
                 answer => answer,
             };
         self.unless_duplicate(Answer { is_repeat: false, ..answer? }).await

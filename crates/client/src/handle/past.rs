@@ -9,8 +9,7 @@ use crate::{
 };
 use harbourline_types::{
     Account, Action, ActionId, Claimed, Extract, Fetch, FillId, FillStage, Filled, GroupId, Header,
-    Height, Lots, Mention, Order, PeerId, Record, RecordRef, Seat, Select, Tag, Verifier,
-    limits::MAX_PAGE,
+    Height, Lots, Mention, Order, Record, RecordRef, Seat, Select, Tag, Verifier, limits::MAX_PAGE,
 };
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -23,6 +22,16 @@ pub struct HistoryPage {
     pub next: Option<Height>,
     /// In a page that starts at the present, the undecided fills that it may leave out (S2).
     pub in_doubt: Vec<FillId>,
+}
+
+/// A member, with the broker that it is asked through.
+#[derive(Clone, Copy)]
+pub(super) struct Informant(usize);
+
+impl Informant {
+    fn seat(self) -> Seat {
+        Seat::wrapping(self.0)
+    }
 }
 
 /// How many records before an action's first are searched for its request, at the first try. Each
@@ -50,20 +59,38 @@ impl Client {
         self.ask(move |core, now| core.fetch(now, fetch, Options::default())).await
     }
 
-    /// Fetches through the member in `seat`, if this client may roam. A broker can leave out of a search
-    /// what its custodians have given it.
+    /// All who must be asked before a search is taken to be complete: each member, and each URL.
+    pub(super) fn informants(&self) -> impl Iterator<Item = Informant> + Clone + use<> {
+        (0..self.urls.max(Seat::ALL.len())).map(Informant)
+    }
+
+    /// The same, after the usual broker and whichever member that likes.
+    pub(super) fn anyone_then_informants(&self) -> impl Iterator<Item = Option<Informant>> + use<> {
+        [None].into_iter().chain(self.informants().map(Some))
+    }
+
+    /// A broker can leave out of a search what its custodians have given it, so `from` chooses that too.
     pub(super) async fn fetch_from(
         &self,
         fetch: Fetch,
-        seat: Option<Seat>,
+        from: Option<Informant>,
     ) -> Result<Reply, Error> {
         self.request(move |core, now| {
-            let has_choice = core.roams() || core.is_by_url();
-            let is_known = has_choice && core.genesis().asset(fetch.group).is_some();
-            let broker = seat.filter(|_| is_known).map(|seat| PeerId::new(fetch.group, seat));
+            let broker = from.and_then(|it| core.broker_for((fetch.group, it.seat()), it.0));
             core.fetch(now, fetch, Options { broker, ..Options::default() })
         })
         .await
+    }
+
+    /// A page of the records of `group` with `mention`, from `height` on.
+    pub(super) async fn mentions(
+        &self,
+        (group, mention): (GroupId, Mention),
+        height: Height,
+        from: Option<Informant>,
+    ) -> Result<Reply, Error> {
+        let select = Select::Mentions { mention, seat: from.map(Informant::seat) };
+        self.fetch_from(Fetch { group, height, select }, from).await
     }
 
     /// One record of history.
@@ -144,9 +171,8 @@ impl Client {
         order: ActionId,
         is_wanted: impl Fn(&Record) -> bool,
     ) -> Result<Vec<Arc<Proven>>, Error> {
-        for seat in [None].into_iter().chain(Seat::ALL.map(Some)) {
-            let select = Select::Mentions { mention: Mention::Order(order), seat };
-            let page = self.fetch_from(Fetch { group: order.group, height: 1, select }, seat).await;
+        for from in self.anyone_then_informants() {
+            let page = self.mentions((order.group, Mention::Order(order)), 1, from).await;
             let Some(Reply::Commits(page)) = unless_pruned(page)? else { return Ok(Vec::new()) };
             if page.iter().flat_map(|proven| proven.records()).any(|(_, it)| is_wanted(it)) {
                 return Ok(page);
@@ -173,12 +199,10 @@ impl Client {
         filed: ActionId,
         is_it: impl Fn(&Record) -> bool,
     ) -> Result<Option<RecordRef>, Error> {
-        for seat in [None].into_iter().chain(Seat::ALL.map(Some)) {
+        for from in self.anyone_then_informants() {
             let mut next = Some(1);
             while let Some(height) = next {
-                let select = Select::Mentions { mention: Mention::Order(filed), seat };
-                let fetch = Fetch { group: filed.group, height, select };
-                let page = self.fetch_from(fetch, seat).await;
+                let page = self.mentions((filed.group, Mention::Order(filed)), height, from).await;
                 let Some(Reply::Commits(page)) = unless_pruned(page)? else { break };
                 let mut records = page.iter().flat_map(|proven| proven.records());
                 if let Some((at, _)) = records.find(|(_, record)| is_it(record)) {
@@ -194,8 +218,7 @@ impl Client {
     /// one is for an action that no group can have admitted.
     pub(super) async fn check_none_is_away(&self, group: GroupId) -> Result<(), Error> {
         let mention = Mention::Order(ActionId { admit_by: 0, group, tag: Tag([0; 16]) });
-        let fetch = Fetch { group, height: 1, select: Select::Mentions { mention, seat: None } };
-        unless_pruned(self.fetch_from(fetch, None).await).map(drop)
+        unless_pruned(self.mentions((group, mention), 1, None).await).map(drop)
     }
 
     /// The record of the request that admitted the order `id`, if history shows it to this reader.
@@ -425,12 +448,10 @@ impl Client {
     ) -> Result<Option<RecordRef>, Error> {
         let mut has_seen_start = false;
         let is_start = |record: &Record| matches!(record, Record::Escrowed(it) if it.id == offer);
-        for seat in Seat::ALL.map(Some) {
+        for informant in self.informants().map(Some) {
             let mut from = last.map_or(1, |at| at.height);
             while from <= height {
-                let select = Select::Mentions { mention: Mention::Order(offer), seat };
-                let page =
-                    self.fetch_from(Fetch { group: offer.group, height: from, select }, seat);
+                let page = self.mentions((offer.group, Mention::Order(offer)), from, informant);
                 let Some(Reply::Commits(page)) = unless_pruned(page.await)? else { break };
                 let claims =
                     page.iter().flat_map(|proven| proven.records()).filter(|(at, record)| {

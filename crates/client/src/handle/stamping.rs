@@ -111,6 +111,19 @@ impl Client {
         _ = self.with_timeout(Duration::from_micros(HEIGHTS_WITHIN)).read_each(groups).await;
     }
 
+    /// Fixes the places of actions that will be lined up apart.
+    pub(super) async fn in_sequence(
+        &self,
+        mut actions: Vec<(Action, Options)>,
+    ) -> Result<Vec<(Action, Options)>, Error> {
+        let turn = self.turn;
+        self.call(move |hub| {
+            give_places(hub.driver.core(), turn, &mut actions);
+            actions
+        })
+        .await
+    }
+
     /// Fixes each action's place among this client's calls, and then learns what its stamp needs. So
     /// a cancel-all that is called for later ends it, however long the learning takes.
     ///
@@ -128,10 +141,8 @@ impl Client {
             let now = hub.driver.now();
             let (core, mut needed, mut wanted) =
                 (hub.driver.core(), BTreeSet::new(), BTreeSet::new());
-            for (action, options) in &mut actions {
-                options
-                    .sequence
-                    .get_or_insert_with(|| turn.unwrap_or_else(|| core.sequence(action)));
+            give_places(core, turn, &mut actions);
+            for (action, options) in &actions {
                 let home = admitting_group(core.genesis(), action, options.group).ok();
                 needed
                     .extend(home.filter(|home| action.reverses() || !core.knows_time(now, *home)));
@@ -162,4 +173,10 @@ impl Client {
 /// clock. There may be no lease to believe it under (T3), and brokers shed reads before cancels.
 fn lets_cancel(failure: &Error) -> bool {
     matches!(failure, Error::Unconfirmed | Error::Unserved(_))
+}
+
+fn give_places(core: &mut crate::Core, turn: Option<u64>, actions: &mut [(Action, Options)]) {
+    for (action, options) in actions {
+        options.sequence.get_or_insert_with(|| turn.unwrap_or_else(|| core.sequence(action)));
+    }
 }

@@ -110,7 +110,7 @@ impl Ledger {
                     records: count,
                     free,
                     escrowed,
-                    requests: Vec::new(),
+                    requests: (0..).zip(&records).filter(|(_, it)| matches!(it, Record::Admitted(it) if it.request.owner == account)).map(|it| it.0).collect(),
                 };
                 records.push(Record::Account(change));
             }

@@ -64,6 +64,11 @@ impl Name {
         Name(shortened(&[&namer.0, text.as_bytes()]))
     }
 
+    /// Stands for every transfer with this payee, amount and memo from before format 7. No key has that name.
+    pub fn of_old_payment(payment: Fingerprint) -> Name {
+        Name(shortened(&[&payment.0]))
+    }
+
     /// Orders have ids of their own. Before format 7 they had the plain names that other actions have.
     /// The two share a trace, which only an order heeds.
     pub fn of_order(self) -> Name {
@@ -168,6 +173,11 @@ impl Names {
                 let is_held = |over: &&Lapsing| now <= over.at + ORDER_ID_MS;
                 self.orders.search(&as_order).filter(is_held).filter(|it| it.action == asked.1)
             })
+    }
+
+    /// When a format before 7 last made this payment under a client id.
+    pub fn last_old_payment(&self, payment: Fingerprint) -> Option<Millis> {
+        Some(self.transfers.search(&Name::of_old_payment(payment))?.at)
     }
 
     /// Whether any order has `name`, or a trace shows that one may have had it.

@@ -20,6 +20,9 @@ const DATED_AHEAD_MS: Millis = 15_000;
 /// A date that is further ahead than this could outlast an id that is held for a day.
 const MOST_AHEAD_MS: Millis = 3_600_000;
 
+/// The expiry that clients give a question.
+const NEVER_OPEN: Millis = 1;
+
 /// An action that has been admitted under a client id.
 struct Try<'a> {
     party: Party,
@@ -45,6 +48,13 @@ struct Holder {
 /// The name under which an earlier format may have filed the very bytes of `text`, if that differs.
 fn exact_name(request: &Request, text: &ClientId) -> Option<Name> {
     (text.look() != text.as_str()).then(|| Name::exact(&request.namer(), text.as_str()))
+}
+
+/// Whether `action` only asks who holds its client id: it is for nothing, or can never have run. An order
+/// that has merely expired by now may be the repeat of one that did.
+fn is_question(action: &Action) -> bool {
+    matches!(action, Action::Place(it) if it.expires_at.is_some_and(|time| time <= NEVER_OPEN))
+        || action.limits().all(|leg| leg.lots == 0)
 }
 
 impl Exchange {
@@ -95,14 +105,9 @@ impl Exchange {
         if may_be_repeat { Err(Reason::RetryTooOld) } else { Ok(()) }
     }
 
-    /// An order that has expired is how a client asks who holds an id, so it is no try.
-    fn only_asks(&self, action: &Action) -> bool {
+    /// An order that has expired can never run, so it takes no id and bars no other try.
+    fn has_expired(&self, action: &Action) -> bool {
         matches!(action, Action::Place(it) if it.expires_at.is_some_and(|time| time <= self.cx.now))
-    }
-
-    /// An order for nothing asks too, though it bars other tries if it is refused.
-    fn is_question(&self, action: &Action) -> bool {
-        self.only_asks(action) || action.limits().all(|leg| leg.lots == 0)
     }
 
     fn name_try<'a>(
@@ -130,7 +135,7 @@ impl Exchange {
 
     /// A question finds the replacement that has inherited its id, where a retry finds the first order.
     fn heir_asked_for(&self, tried: &Try) -> Option<ActionId> {
-        let asks = tried.action.is_order() && self.is_question(tried.action);
+        let asks = tried.action.is_order() && is_question(tried.action);
         let heir = asks.then(|| self.actions.names.heir(tried.name, self.cx.now))??;
         Some(heir.id(self.cx.group))
     }
@@ -166,7 +171,7 @@ impl Exchange {
     fn take_client_id(&mut self, tried: &Try, out: &mut Output) -> Verdict {
         let &Try { party, request, position, action, text, name, own, .. } = tried;
         let (term, is_unsure) = (Term::of(action), self.is_unsure_of(tried));
-        if self.only_asks(action) {
+        if self.has_expired(action) {
             return Err(if is_unsure { Reason::RetryTooOld } else { Reason::Expired });
         }
         let mut named = Named {
@@ -210,7 +215,7 @@ impl Exchange {
         let first_action = if same { None } else { self.find_restatement(asked, is_first) };
         same |= first_action.is_some();
         // No range bars an order with a fresh date, so the holder may have come after this one's first try.
-        if !same && !self.is_question(asked) && self.fits_range(tried) {
+        if !same && !is_question(asked) && self.fits_range(tried) {
             self.actions.tries.note_refusal_under(&self.cx, tried.name, out.height());
             return self.refuse(tried.party, Reason::RetryTooOld, out);
         }
@@ -349,6 +354,23 @@ impl Exchange {
             self.actions.names.open.note_bond(&key, until);
         }
         Ok(())
+    }
+
+    /// Refuses a transfer that may have been paid before format 7, under an id that only looks like its own.
+    /// A hash cannot show that, so the payer's history must. Only one that would pay is refused, or anyone
+    /// could ask for nothing whether a payment was made.
+    pub(super) fn check_old_payments(&self, request: &Request, position: usize) -> Verdict {
+        let (action, extras) = (&request.actions[position].1, request.extras_of(position));
+        let (Action::Transfer { amount, .. }, Some(_)) = (action, extras.client_id()) else {
+            return Ok(());
+        };
+        let date = extras.first_tried().filter(|time| !self.is_ahead(*time, DATED_AHEAD_MS));
+        let paid_at = self.actions.names.last_old_payment(Fingerprint::of(action, extras));
+        let may_be_repeat = paid_at >= Some(date.unwrap_or(0).saturating_sub(DATED_AHEAD_MS));
+        match may_be_repeat && self.accounts.balance(&request.owner).free >= *amount {
+            true => Err(Reason::RetryTooOld),
+            false => Ok(()),
+        }
     }
 
     fn is_ahead(&self, time: Millis, by: Millis) -> bool {

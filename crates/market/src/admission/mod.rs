@@ -142,6 +142,7 @@ impl Exchange {
             }
             Action::Sweep { legs, fee } => self.sweep(party, legs, fee, signed, out),
             Action::Transfer { to, amount } => {
+                self.check_old_payments(request, position)?;
                 let memo = request.extras_of(position).memo();
                 self.transfer(party, (to, *amount, memo), request.signer, out)
             }

@@ -6,7 +6,7 @@ use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use crate::trading::Manner;
 use harbourline_types::{
-    Account, ActionId, ClientId, Limit, NamedOrder, Order, Output, Party, Reason, Request,
+    Account, Action, ActionId, ClientId, Limit, NamedOrder, Order, Output, Party, Reason, Request,
 };
 
 impl Exchange {
@@ -32,7 +32,8 @@ impl Exchange {
             None => order,
         };
         let order = order.id(self.cx.group);
-        if self.limit_of(&party.owner, &order).is_some_and(|limit| !self.fits(named, &limit)) {
+        let limits = self.limits_of(&party.owner, &order);
+        if !limits.is_empty() && !limits.iter().any(|limit| self.fits(named, limit)) {
             return Err(Reason::UnknownClientId);
         }
         match request.actions[position].1.reduction() {
@@ -47,12 +48,18 @@ impl Exchange {
         named.market.is_none_or(is_meant) && named.price.is_none_or(|price| price == limit.price)
     }
 
-    /// That of an order which a cancel could still end.
-    fn limit_of(&self, owner: &Account, order: &ActionId) -> Option<Limit> {
+    /// Those of an order which a cancel could still end. A sweep has one for each leg.
+    fn limits_of(&self, owner: &Account, order: &ActionId) -> Vec<Limit> {
         let offer = self.offers.slot_of(order).map(|slot| self.offers[slot].limit(0));
-        offer
-            .or_else(|| Some(self.edit_of(owner, order)?.order.limit))
-            .or_else(|| self.waiting_action(owner, order)?.limits().next().copied())
+        match offer.or_else(|| Some(self.edit_of(owner, order)?.order.limit)) {
+            Some(limit) => vec![limit],
+            None => self
+                .waiting_action(owner, order)
+                .into_iter()
+                .flat_map(Action::limits)
+                .copied()
+                .collect(),
+        }
     }
 
     /// Places a replacement that takes over the client id `text`, unless it is refused.

@@ -199,3 +199,45 @@ fn an_edit_that_is_refused_or_comes_second_takes_no_id() {
     assert!(matches!(answer_to(&mut s, 0, reduce(3)), Record::Reduced(it) if it.order == winner));
     s.finish();
 }
+
+#[test]
+fn the_repeat_of_an_edited_order_gets_its_own_answer_even_once_it_has_expired() {
+    let mut s = Script::new(2, 2);
+    let expires_at = Some(s.now + 1000);
+    let order = Action::Place(Order { expires_at, ..Order::new(sell(100, 10), Gtc) });
+    let first = named(&mut s, 0, "ask", &order);
+    s.answer(first);
+    let heir = edit(&mut s, first, sell(101, 10));
+    s.answer(heir);
+    wait(&mut s, 2000);
+    let again = named(&mut s, 0, "ask", &order);
+    assert_eq!(duplicate(&mut s, again).map(|it| (it.first, it.same)), Some((first, true)));
+    assert_eq!(holder(&mut s), Some(heir));
+    s.finish();
+}
+
+#[test]
+fn a_sweep_that_waits_for_funds_is_cancelled_by_any_of_its_markets() {
+    let mut s = Script::delaying((3, 2), 1000);
+    let legs = [buy(100, 1), on(1, buy(100, 1))];
+    let home = s.payer(&legs[0]);
+    for leg in legs {
+        s.rest(1, Limit { side: Side::Sell, ..leg });
+    }
+    let Reading::Balances(funds) = s.read(home, Query::Balances(vec![account(0)])) else {
+        panic!()
+    };
+    let one = s.genesis.pair(MarketId(0)).cost(Side::Buy, 1, 1).unwrap();
+    let bid = s.rest(0, buy(1, funds[0].free / one));
+    s.cancel(0, bid);
+    let legs = legs.map(|limit| SweepLeg { limit, offers: Vec::new() }).into();
+    let mut request = s.request(0, home, vec![Action::Sweep { legs, fee: None }]);
+    request.extras = vec![(0, Extra::ClientId(ask()))];
+    let sweep = s.submit(0, &request);
+    s.run_for(100);
+    let order = NamedOrder::new(ask(), Some(MarketId(1))).into();
+    let cancel = s.act(0, home, Action::CancelNamed { order });
+    assert!(!is_unknown(s.answer(cancel)));
+    assert_eq!(s.outcome(sweep), Err(Reason::CancelledFirst));
+    s.finish();
+}

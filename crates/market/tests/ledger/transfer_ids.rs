@@ -259,6 +259,33 @@ fn its_clean_form_does_not_pay_again_nor_the_other_way_round() {
 }
 
 #[test]
+fn a_transfer_like_one_of_format_6_is_paid_only_if_it_is_dated_later() {
+    let mut s = paid_by_an_earlier_format("s\u{435}pa 1");
+    s.groups[QUOTE.index()].import(|row| match row {
+        Row::OrdersApart => Row::IdLimits { known_from: None, cut_short_at: None },
+        other => other,
+    });
+    for _next_upgrade in 0..2 {
+        let answer = deposit_as(&mut s, "sepa 1");
+        assert!(
+            matches!(answer, Record::Refused { reason: Reason::RetryTooOld, .. }),
+            "paid again"
+        );
+        s.groups[QUOTE.index()].import(|row| row);
+    }
+    s.run_for(20_000);
+    let name = |text: &str| (0, Extra::ClientId(text.parse().unwrap()));
+    let now = s.now;
+    let dated = vec![name("sepa 2"), (0, Extra::FirstTried(now))];
+    for (amount, extras) in [(100, dated), (101, vec![name("sepa 3")])] {
+        let request = Request { extras, ..s.request(OWNER, QUOTE, vec![pay(amount)]) };
+        let id = s.submit(OWNER, &request);
+        assert!(matches!(s.answer(id), Record::Transferred { .. }));
+    }
+}
+
+/// Format 7's rows do not show which of their ids came from an earlier format.
+#[test]
 #[should_panic(expected = "paid again")]
 fn known_issue_the_clean_form_of_an_old_id_in_a_rare_disguise_pays_again() {
     let pays = |old| {

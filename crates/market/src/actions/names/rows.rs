@@ -91,7 +91,13 @@ impl Names {
                     Some(Term::Day) => {
                         self.orders.put(at, Lapsing { name: of_order(name), ..over })
                     }
-                    Some(Term::Ever) => self.transfers.put(at, over),
+                    Some(Term::Ever) => {
+                        if !self.are_rows_apart && self.last_old_payment(action) < Some(at) {
+                            let name = Name::of_old_payment(action);
+                            self.transfers.put(at, Lapsing { name, ..over.clone() });
+                        }
+                        self.transfers.put(at, over);
+                    }
                     None => either.into_iter().for_each(|it| self.inherited.put(at, it)),
                 }
             }
