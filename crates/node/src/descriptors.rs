@@ -7,6 +7,8 @@ use anyhow::{Result, ensure};
 const HANDSHAKES: usize = 512;
 /// For the disk, the admin socket, name lookups, and the operator's and the HTTP API's own sessions.
 const OWN: usize = 128;
+/// A WebSocket session takes its socket, and the one with which the API dials the peer for it.
+const PER_HTTP_CONNECTION: u128 = 2;
 /// With fewer than this for callers, a peer does not start.
 const LEAST_SHARED: usize = 64;
 
@@ -34,14 +36,15 @@ pub fn share_out(config: &mut Config, peers: usize, max_files: usize) -> Result<
     let handshakes = HANDSHAKES.min((max_files - reserved) / 4);
     let left = (max_files - reserved - handshakes) as u128;
     let (sessions, http) = (&mut config.limits.sessions, &mut config.http_limits.connections);
-    let wanted = *sessions as u128 + config.http.map_or(0, |_| u128::from(*http));
+    let wanted =
+        *sessions as u128 + config.http.map_or(0, |_| PER_HTTP_CONNECTION * u128::from(*http));
     if wanted > left {
         let least = |asked: u128| asked.min(left / 4);
         let (for_sessions, for_http) = (*sessions as u128, wanted - *sessions as u128);
         let share =
             (for_sessions * left / wanted).clamp(least(for_sessions), left - least(for_http));
         *sessions = share as usize;
-        *http = u128::from(*http).min(left - share) as u32;
+        *http = u128::from(*http).min((left - share) / PER_HTTP_CONNECTION) as u32;
         tracing::warn!(
             max_files,
             sessions,
@@ -76,7 +79,7 @@ mod tests {
                 share_out(&mut config, peers, max_files).unwrap();
             let limits = [handshakes, config.limits.sessions, config.http_limits.connections as _];
             let reserved = udp_sockets + 3 * peers + OWN;
-            assert!(limits.iter().sum::<usize>() + reserved <= max_files, "{limits:?}");
+            assert!(limits.iter().sum::<usize>() + limits[2] + reserved <= max_files, "{limits:?}");
             assert!(limits.iter().all(|limit| *limit >= 16), "{limits:?}");
             assert!(max_files < 65_536 || limits == [512, 4096, 2048] && udp_sockets == peers);
         }

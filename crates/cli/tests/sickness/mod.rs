@@ -3,7 +3,7 @@
 use crate::*;
 use harbourline_node::Config;
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 
 pub const BTC: [&str; 4] = ["BTC-0", "BTC-1", "BTC-2", "BTC-3"];
 
@@ -267,6 +267,41 @@ fn a_peer_outlives_a_hang_up_and_log_output_that_is_closed_stuck_or_full() {
     BTC.iter().for_each(|name| assert_eq!(network.stop(name, "TERM"), Some(0), "{name}"));
 }
 
+fn web_socket(http: SocketAddr, path: &str) -> Option<TcpStream> {
+    let upgrade = format!(
+        "GET {path} HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
+         sec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+    );
+    let (mut socket, mut status) = (TcpStream::connect(http).ok()?, [0; 12]);
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.write_all(upgrade.as_bytes()).and_then(|()| socket.read_exact(&mut status)).ok()?;
+    status.ends_with(b"101").then_some(socket)
+}
+
+#[test]
+fn sessions_over_web_sockets_leave_files_free_beside_a_full_house_of_strangers() {
+    const FILES: usize = 640;
+    let mut network = Network::found(17459);
+    let http = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    network.configure("BTC-0", |config| {
+        (config.http, config.limits.sessions) = (Some(http), 2048);
+        config.http_limits.connections_per_address = 2048;
+    });
+    network.start("BTC-0", &format!("ulimit -n {FILES}"));
+    founders().skip(1).for_each(|name| network.start(&name, "true"));
+    network.await_ready([4, 4]);
+    let sockets: Vec<_> = (0..200).filter_map(|_| web_socket(http, "/v1/session")).collect();
+    assert!(sockets.len() >= 100, "{}", sockets.len());
+    let dial = |_| TcpStream::connect(network.address("BTC-0")).unwrap();
+    let strangers = Vec::from_iter((0..150).map(dial));
+    // The first is closed once the peer has taken in as many as it will.
+    strangers[0].set_read_timeout(Some(PATIENCE)).unwrap();
+    drop((&strangers[0]).read(&mut [0]));
+    assert_eq!(network.stop("BTC-0", "TERM"), Some(0));
+    let log = fs::read_to_string(network.path("BTC-0/log")).unwrap();
+    assert!(!log.contains("Too many open files"), "it ran out of files");
+}
+
 #[test]
 fn idle_web_sockets_cannot_take_the_files_that_the_disk_needs() {
     let mut network = Network::found(17456);
@@ -279,15 +314,7 @@ fn idle_web_sockets_cannot_take_the_files_that_the_disk_needs() {
     network.start("BTC-0", "ulimit -n 256");
     founders().skip(1).for_each(|name| network.start(&name, "true"));
     network.await_ready([4, 4]);
-    let upgrade = "GET /v1/stream HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: websocket\r\n\
-                   sec-websocket-version: 13\r\nsec-websocket-key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
-    let open = |_| {
-        let (mut socket, mut status) = (TcpStream::connect(http).ok()?, [0; 12]);
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        socket.write_all(upgrade.as_bytes()).and_then(|()| socket.read_exact(&mut status)).ok()?;
-        status.ends_with(b"101").then_some(socket)
-    };
-    let sockets: Vec<_> = (0..300).filter_map(open).collect();
+    let sockets: Vec<_> = (0..300).filter_map(|_| web_socket(http, "/v1/stream")).collect();
     assert!((16..128).contains(&sockets.len()), "{}", sockets.len());
     // That fills the log's first file.
     (0..12).for_each(|trade| network.trade(&format!("certificate-{trade}")));

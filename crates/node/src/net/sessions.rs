@@ -68,13 +68,12 @@ impl Network {
         if self.filter.clients {
             return self.set_role(id, Role::Ignored);
         }
+        let is_spared = is_operator || source.is_loopback() || self.is_from_own_address(id);
         let Census { total, by_source, .. } = &mut self.sessions;
         let from_source = by_source.get(&source).copied().unwrap_or(0);
         let crowding = from_source >= self.settings.limits.sessions_per_address;
         let kept = if is_operator { KEPT_FOR_OPERATOR } else { 0 };
-        if *total >= self.settings.limits.sessions.saturating_add(kept)
-            || crowding && !source.is_loopback() && !is_operator
-        {
+        if *total >= self.settings.limits.sessions.saturating_add(kept) || crowding && !is_spared {
             self.counters.over_limit += 1;
             return self.say_goodbye(id, Reason::Overloaded);
         }
@@ -84,6 +83,13 @@ impl Network {
         self.note_regular(source);
         self.keep_alive(id);
         self.events.push(Event::SessionOpened(id));
+    }
+
+    /// The HTTP API dials the address that the peer listens on, once for each of its own callers.
+    fn is_from_own_address(&self, id: Id) -> bool {
+        let socket = self.connections.get(&id).map(|it| &it.stream.socket.tcp);
+        let ends = socket.and_then(|it| it.local_addr().ok().zip(it.peer_addr().ok()));
+        ends.is_some_and(|(own, other)| own.ip() == other.ip())
     }
 
     pub(super) fn session_frame(&mut self, session: Id, frame: Bytes) {

@@ -447,6 +447,27 @@ fn clients_and_idle_strangers_cannot_keep_a_peer_out() {
     assert_eq!(a.net.session_count(), 2);
 }
 
+/// The HTTP API dials its own peer for each WebSocket session. The test runs again in a network of its own.
+#[test]
+fn the_limit_on_one_address_spares_the_address_that_the_peer_listens_on() {
+    const OWN: &str = "192.0.2.1";
+    if std::env::var_os("IN_OWN_NETWORK").is_none() {
+        let script =
+            format!("ip link set lo up && ip address add {OWN}/24 dev lo && \"$0\" \"$1\"");
+        let mut again = std::process::Command::new("unshare");
+        again.args(["--map-root-user", "--net", "sh", "-c", &script]).env("IN_OWN_NETWORK", "1");
+        again.arg(std::env::current_exe().unwrap()).arg(thread::current().name().unwrap());
+        let said = String::from_utf8(again.output().unwrap().stdout).unwrap();
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
+    let mut host = Host::new(0);
+    host.net.settings.limits.sessions_per_address = 1;
+    host.net.listener = admit::listen(format!("{OWN}:0").parse().unwrap()).unwrap();
+    host.poll.registry().register(&mut host.net.listener, LISTENER, Interest::READABLE).unwrap();
+    let _sessions = [host.session(), host.session()];
+    assert_eq!(host.net.session_count(), 2);
+}
+
 #[test]
 fn a_peer_with_a_host_name_listens_on_both_kinds_of_address() {
     let listener = admit::listen(crate::listen_address_for("btc.example:0").unwrap()).unwrap();
