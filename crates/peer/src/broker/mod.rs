@@ -201,7 +201,7 @@ impl Broker {
     ) {
         for group in cx.genesis.clone().groups() {
             if shared.routing.next_hop(group, route).group() == changed || group == changed {
-                let again = self.requests.take_off(cx.now.monotonic, group, |it| it == route);
+                let again = self.requests.take_off(cx.now.monotonic, group, |it, _| it == route);
                 self.send_again(cx, shared, again);
             }
         }

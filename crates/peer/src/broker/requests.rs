@@ -6,13 +6,13 @@ use crate::Map;
 use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
 use crate::routing::route_health::RouteHealth;
-use crate::routing::table::RouteTable;
+use crate::routing::table::{FIRST_WAIT, RouteTable};
 use harbourline_flow::Due;
 use harbourline_types::{ActionId, Class, GroupId, Input, Micros, SEATS, Seat};
 use hashbrown::hash_map::Entry;
 use std::collections::VecDeque;
 
-/// Requests of one group that are kept for sending again. Older ones are left to their clients.
+/// Requests of one group and lane that are kept for sending again. Older ones are left to their clients.
 const MAX_OUTSTANDING: usize = 50_000;
 /// An older request is not sent again. Its client has seen to that, if it still waits.
 const RESENT_WITHIN: Micros = 8_000_000;
@@ -53,13 +53,20 @@ struct Outstanding {
     attempts: u8,
 }
 
+/// One group's inputs of one lane. A member may drop only those, and answer all the rest.
+#[derive(Clone, Default)]
+struct Kind {
+    /// In the order sent. Answered ones are dropped when they reach the front.
+    queue: VecDeque<ActionId>,
+    /// For each route, when its last answer came, and when the latest input that it answered was sent.
+    heard: [Micros; SEATS],
+    proven: [Micros; SEATS],
+}
+
 pub struct Requests {
     /// By the id of the first action.
     outstanding: Map<ActionId, Outstanding>,
-    /// For each group, in the order sent. Answered ones are dropped when they reach the front.
-    queues: Vec<VecDeque<ActionId>>,
-    /// For each group and route, when the latest taker that it has answered was sent.
-    takers_served: Vec<[Micros; SEATS]>,
+    kinds: Vec<[Kind; Lane::ALL.len()]>,
     /// For each group, the route that last passed on the answer to a seal that it may have dropped.
     late: Vec<Option<Seat>>,
     openings: Vec<Openings>,
@@ -68,19 +75,15 @@ pub struct Requests {
 
 impl Requests {
     pub fn grow(&mut self, groups: usize) {
-        self.queues.resize_with(groups, Default::default);
-        self.takers_served.resize_with(groups, Default::default);
+        self.kinds.resize_with(groups, Default::default);
         self.openings.resize_with(groups, Default::default);
         self.late.resize_with(groups, Default::default);
     }
 
     pub fn new(groups: usize) -> Requests {
-        let queues = vec![VecDeque::new(); groups];
-        let takers_served = vec![[0; SEATS]; groups];
         Requests {
             outstanding: Map::default(),
-            queues,
-            takers_served,
+            kinds: vec![Default::default(); groups],
             late: vec![None; groups],
             openings: vec![Openings::default(); groups],
             due: Due::default(),
@@ -96,6 +99,7 @@ impl Requests {
         outgoing: Outgoing,
         by: Seat,
     ) {
+        let lane = Lane::of(&outgoing.0);
         let entry = Outstanding {
             outgoing,
             first_sent: now,
@@ -108,7 +112,7 @@ impl Requests {
             return;
         }
         self.due.by(table.deadline(id.group, by, now));
-        let queue = &mut self.queues[id.group.index()];
+        let queue = &mut self.kinds[id.group.index()][lane as usize].queue;
         queue.push_back(id);
         if queue.len() > MAX_OUTSTANDING {
             queue.pop_front().map(|oldest| self.outstanding.remove(&oldest));
@@ -139,9 +143,10 @@ impl Requests {
             table.take_back(id.group, by);
         }
         let sent = if by == entry.first_route { entry.first_sent } else { entry.sent };
-        if is_taker && !may_have_dropped {
-            let served = &mut self.takers_served[id.group.index()][by.index()];
-            *served = sent.max(*served);
+        let lane = Lane::of(&entry.outgoing.0);
+        if !may_have_dropped {
+            let Kind { heard, proven, .. } = &mut self.kinds[id.group.index()][lane as usize];
+            (heard[by.index()], proven[by.index()]) = (now, sent.max(proven[by.index()]));
         }
         let tells_speed = answer.is_timed(&entry.outgoing.0);
         if tells_speed && !is_taker && class != Class::Cancel {
@@ -152,8 +157,8 @@ impl Requests {
         // One route could so raise the timeout step by step. If the group is slow, the next is too.
         let is_timed = !may_have_dropped
             || self.late[id.group.index()].replace(by).is_some_and(|last| last != by);
-        table.answered(now, (id.group, by), sent, (is_timed && tells_speed).then_some(as_a_fill));
-        Some((entry.first_sent, Lane::of(&entry.outgoing.0)))
+        table.answered(now, (id.group, by), (is_timed && tells_speed).then_some(as_a_fill));
+        Some((entry.first_sent, lane))
     }
 
     /// Notes that the seal whose first action is `id` has been opened, and leaves a route that drops seals.
@@ -219,31 +224,52 @@ impl Requests {
         if !self.due.take(now) {
             return again;
         }
-        for group in (0..self.queues.len() as u16).map(GroupId) {
-            while let Some((front, by, sent)) = self.front(group) {
-                let deadline = routing.table.deadline(group, by, sent);
+        for group in (0..self.kinds.len() as u16).map(GroupId) {
+            loop {
+                let fronts = Lane::ALL.map(|lane| Some((self.front(group, lane)?, lane)));
+                let due = fronts.into_iter().flatten().map(|((id, by, sent), lane)| {
+                    (self.deadline(&routing.table, (group, lane), by, sent), sent, id, by, lane)
+                });
+                let Some((deadline, sent, id, by, lane)) = due.min_by_key(|it| (it.0, it.1)) else {
+                    break;
+                };
                 if deadline > now {
                     self.due.by(deadline);
                     break;
                 }
-                // A member may drop only seals, so only other takers' answers vouch for a taker's.
-                let is_vouched = !self.outstanding[&front].outgoing.0.class().travels_sealed()
-                    || self.takers_served[group.index()][by.index()] > sent;
-                if is_vouched && routing.table.has_answered_later(group, by, sent) {
+                let is_silent = routing.table.deadline(group, by, sent) <= now;
+                let vouches = |its| its == lane || is_silent && lane != Lane::Takers;
+                let mut kinds = Lane::ALL.into_iter().zip(&self.kinds[group.index()]);
+                if kinds.any(|(its, kind)| vouches(its) && kind.proven[by.index()] > sent) {
                     // The route works, and this one is only slow.
-                    self.outstanding.remove(&front);
+                    self.outstanding.remove(&id);
                     continue;
                 }
                 routing.table.time_out(now, group, by);
-                again.extend(self.take_off(now, group, |seat| seat == by));
+                let failed = |seat, its| seat == by && (is_silent || its == lane);
+                again.extend(self.take_off(now, group, failed));
             }
         }
         again
     }
 
-    /// The oldest unanswered input for `group`, its route, and when it was last sent.
-    fn front(&mut self, group: GroupId) -> Option<(ActionId, Seat, Micros)> {
-        let queue = &mut self.queues[group.index()];
+    /// When to give up on what was `sent` by the route `by`. A route that still answers is only slow, and a
+    /// second copy would add to its load. But answers in other lanes put that off by little more than a valve
+    /// holds a lane back.
+    fn deadline(
+        &self,
+        table: &RouteTable,
+        (group, lane): (GroupId, Lane),
+        by: Seat,
+        sent: Micros,
+    ) -> Micros {
+        let heard = self.kinds[group.index()][lane as usize].heard[by.index()];
+        table.deadline(group, by, sent).min(sent.max(heard) + table.patience(group) + FIRST_WAIT)
+    }
+
+    /// The oldest unanswered input in a lane, its route, and when it was last sent.
+    fn front(&mut self, group: GroupId, lane: Lane) -> Option<(ActionId, Seat, Micros)> {
+        let queue = &mut self.kinds[group.index()][lane as usize].queue;
         while queue.pop_front_if(|id| !self.outstanding.contains_key(id)).is_some() {}
         let (id, entry) = self.outstanding.get_key_value(queue.front()?)?;
         Some((*id, entry.route, entry.sent))
@@ -257,7 +283,7 @@ impl Requests {
         health: &RouteHealth,
     ) -> Vec<Outgoing> {
         let closed = health.closed(now, group);
-        self.take_off(now, group, |seat| closed[seat.index()])
+        self.take_off(now, group, |seat, _| closed[seat.index()])
     }
 
     /// Gives the inputs whose route has `failed`, to be sent again, and moves them to the back.
@@ -265,22 +291,24 @@ impl Requests {
         &mut self,
         now: Micros,
         group: GroupId,
-        failed: impl Fn(Seat) -> bool,
+        failed: impl Fn(Seat, Lane) -> bool,
     ) -> Vec<Outgoing> {
-        let (outstanding, mut lost) = (&self.outstanding, Vec::new());
-        self.queues[group.index()].retain(|id| {
-            let Some(entry) = outstanding.get(id) else { return false };
-            lost.extend(failed(entry.route).then_some(*id));
-            !failed(entry.route)
-        });
+        let mut lost = Vec::new();
+        // Of those that were sent together, a cancel stays behind its order.
+        for lane in Lane::ALL.into_iter().rev() {
+            self.kinds[group.index()][lane as usize].queue.retain(|id| {
+                let Some(entry) = self.outstanding.get(id) else { return false };
+                lost.extend(failed(entry.route, lane).then_some((entry.first_sent, *id, lane)));
+                !failed(entry.route, lane)
+            });
+        }
+        lost.sort_by_key(|(first_sent, ..)| *first_sent);
         let mut again = Vec::new();
-        for id in lost {
-            let is_wanted =
-                self.outstanding.get(&id).is_some_and(|it| now < it.first_sent + RESENT_WITHIN);
-            let tries = if is_wanted { ROUTES as u8 } else { 0 };
+        for (first_sent, id, lane) in lost {
+            let tries = if now < first_sent + RESENT_WITHIN { ROUTES as u8 } else { 0 };
             if let Some(outgoing) = self.turned_away(now, &id, tries) {
                 again.push(outgoing);
-                self.queues[group.index()].push_back(id);
+                self.kinds[group.index()][lane as usize].queue.push_back(id);
             }
         }
         again
@@ -416,7 +444,7 @@ mod tests {
             Vec::from_iter((1..30).map(|n| seal_answered_late(&mut bench, n * 4_000_000, Seat(1))));
         assert_eq!(waits, [LEAST; 29]);
         let Routing { table, health, .. } = &mut bench.routing;
-        table.answered(120_000_000, (FAR, Seat(2)), 0, None);
+        table.answered(120_000_000, (FAR, Seat(2)), None);
         assert_eq!(table.hedge(120_000_000, FAR, Seat(2), health), Some(Seat(0)));
 
         let slow =
@@ -432,6 +460,28 @@ mod tests {
         bench.answer(115_000, &later, Seat(1));
         assert_eq!(bench.resent(900_000), 0);
         assert_eq!((bench.routing.table.moves, bench.requests.next_wake()), (0, None));
+    }
+
+    #[test]
+    fn a_route_that_drops_one_kind_of_request_and_answers_the_rest_is_left() {
+        let order = ActionId { admit_by: 0, group: FAR, tag: Tag([1; 16]) };
+        for dropped in [Action::Sweep { legs: Vec::new(), fee: None }, Action::Cancel { order }] {
+            let (mut bench, key) = (Bench::warm(), fixture::trader_key(0));
+            let request = Request::new(key.public(), FAR, 9, vec![(1, dropped)]);
+            let (id, request) = (request.id_at(0), request.sign(&Digest::ZERO, &key).into());
+            let input = Input::Request { request, broker: PeerId(0) };
+            bench.requests.sent(10_000, &bench.routing.table, id, (input, true), Seat(1));
+            let resent = (2..300).find_map(|number| {
+                let now = 10_000 * number as Micros;
+                let read = bench.send(now, number);
+                let resent = bench.resent(now);
+                bench.answer(now + 5_000, &read, Seat(1));
+                (resent > 0).then_some((now, resent))
+            });
+            let (now, count) = resent.expect("it is never sent again");
+            assert!(now > 600_000, "a valve may hold it that long");
+            assert_eq!((count, bench.routing.seat(now, FAR)), (1, Seat(2)));
+        }
     }
 
     #[test]

@@ -44,7 +44,7 @@ pub enum Lane {
 }
 
 impl Lane {
-    const ALL: [Lane; 5] =
+    pub const ALL: [Lane; 5] =
         [Lane::Cancels, Lane::SealedCancels, Lane::Questions, Lane::Takers, Lane::Orders];
     /// Those for which clients ask before they sign.
     pub const NEW_WORK: [Lane; 2] = [Lane::Takers, Lane::Orders];

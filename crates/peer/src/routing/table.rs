@@ -9,7 +9,7 @@ use harbourline_types::{GroupId, Micros, PeerId, SEATS, Seat};
 pub const SHUN_FOR: Micros = 60_000_000;
 /// The wait before any answer has been timed. It covers a fill over long links, since a peer that
 /// has stopped is found sooner by a ping.
-const FIRST_WAIT: Micros = 1_200_000;
+pub const FIRST_WAIT: Micros = 1_200_000;
 /// Inputs a second that may go by two detours at once.
 const HEDGE_RATE: u64 = 50;
 
@@ -30,10 +30,8 @@ struct Route {
     moved: Micros,
     /// Moves since the last answer. Each doubles the wait.
     failures: u32,
-    /// For each seat, when its last answer came, and when the latest input that it answered was
-    /// sent.
+    /// For each seat, when its last answer came.
     heard: [Micros; SEATS],
-    proven: [Micros; SEATS],
     estimator: TimeoutEstimator,
 }
 
@@ -63,7 +61,6 @@ impl RouteTable {
             moved: 0,
             failures: 0,
             heard: [0; SEATS],
-            proven: [0; SEATS],
             estimator: TimeoutEstimator::default(),
         };
         self.routes.extend((self.routes.len() as u16..groups as u16).map(GroupId).map(route));
@@ -130,18 +127,11 @@ impl RouteTable {
         (is_open && self.hedges.take(now, 1, HEDGE_RATE)).then_some(third)
     }
 
-    /// Notes that the route `by` has answered what was `sent` to `group`, as if a fill had taken
+    /// Notes that the route `by` to `group` has answered, as if a fill had taken
     /// `wait`, if that is known.
-    pub fn answered(
-        &mut self,
-        now: Micros,
-        (group, by): (GroupId, Seat),
-        sent: Micros,
-        wait: Option<Micros>,
-    ) {
+    pub fn answered(&mut self, now: Micros, (group, by): (GroupId, Seat), wait: Option<Micros>) {
         let route = &mut self.routes[group.index()];
         (route.failures, route.heard[by.index()]) = (0, now);
-        route.proven[by.index()] = route.proven[by.index()].max(sent);
         if let Some(wait) = wait {
             route.estimator.observe(wait);
             self.overall.observe(wait);
@@ -171,18 +161,15 @@ impl RouteTable {
         route.estimator.wait(&self.overall, self.least_wait).unwrap_or(FIRST_WAIT)
     }
 
-    /// When to give up on what was `sent` to `group` by the route `by`.
-    pub fn deadline(&self, group: GroupId, by: Seat, sent: Micros) -> Micros {
+    /// How long a route to `group` may be silent. Two in a row can be faulty, and after that the trouble is the group's.
+    pub fn patience(&self, group: GroupId) -> Micros {
         let route = &self.routes[group.index()];
-        // A route that still answers is only slow, and a second copy would add to its load.
-        // Two routes in a row can be faulty. After that the trouble is the group's.
-        sent.max(route.heard[by.index()])
-            + (self.wait(route) << route.failures.saturating_sub(1).min(4))
+        self.wait(route) << route.failures.saturating_sub(1).min(4)
     }
 
-    /// Whether the route `by` has answered anything that was sent after `sent`.
-    pub fn has_answered_later(&self, group: GroupId, by: Seat, sent: Micros) -> bool {
-        self.routes[group.index()].proven[by.index()] > sent
+    /// When the route `by` counts as silent, if it answers nothing more of what was `sent` to `group`.
+    pub fn deadline(&self, group: GroupId, by: Seat, sent: Micros) -> Micros {
+        sent.max(self.routes[group.index()].heard[by.index()]) + self.patience(group)
     }
 
     /// Moves on from a route that has fallen silent.
