@@ -253,7 +253,7 @@ fn recover(options: &Options, claim: &mut Claim) -> Result<(Checkpoints, Log, Hi
     let (log, segments) = log.open(claim)?;
     claim.settle(data)?;
     let (damaged, evidence) = (doubt::is_set(data)?, evidence::load(data));
-    let (export, last_commit) = (Upgrade::to_this(data).signed_export()?, None);
+    let (export, last_commit) = (crate::upgrade::began_with(data)?, None);
     let recovered = Recovered { checkpoint, log: segments, damaged, evidence, last_commit, export };
     Ok((checkpoints, log, history, recovered))
 }

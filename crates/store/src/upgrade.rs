@@ -25,6 +25,8 @@ use std::path::{Path, PathBuf};
 const PROGRAM: &str = "program";
 const TIME: &str = "time";
 const SIGNED: &str = "signed";
+/// The copy of `signed` that the ledger rests on. It lies outside `upgrade/`, which operators tidy.
+const BEGAN_WITH: &str = "began-with";
 const WHOLE: &str = "whole";
 const BEFORE: &str = "before";
 
@@ -133,18 +135,11 @@ impl Upgrade {
         files::replace(&self.directory.join(SIGNED), [Ok(export)])
     }
 
-    pub(crate) fn signed_export(&self) -> Result<Option<Bytes>> {
-        let path = self.directory.join(SIGNED);
-        match fs::read(&path) {
-            Ok(bytes) => Ok(Some(bytes.into())),
-            Err(error) => files::unless_gone(error).map(|()| None).at(&path),
-        }
-    }
-
     /// Sets the last format's log and checkpoints aside, and puts the rows in their place. It comes
     /// before the directory is labelled anew, and may be cut short at any step and run again.
     pub(crate) fn take_over(&self, data: &Path) -> Result<()> {
-        let before = self.directory.join(BEFORE);
+        let (signed, before) = (self.directory.join(SIGNED), self.directory.join(BEFORE));
+        files::replace(&data.join(BEGAN_WITH), [fs::read(&signed).at(&signed)])?;
         files::make_directory(&before)?;
         for name in [log::DIRECTORY, checkpoint::DIRECTORY] {
             if !before.join(name).exists() {
@@ -168,5 +163,14 @@ impl Upgrade {
             fs::remove_dir_all(&before).or_else(files::unless_gone).at(&before)?;
         }
         Ok(())
+    }
+}
+
+/// The signed export with which the directory began this format, if it has upgraded.
+pub(crate) fn began_with(data: &Path) -> Result<Option<Bytes>> {
+    let path = data.join(BEGAN_WITH);
+    match fs::read(&path) {
+        Ok(bytes) => Ok(Some(bytes.into())),
+        Err(error) => files::unless_gone(error).map(|()| None).at(&path),
     }
 }

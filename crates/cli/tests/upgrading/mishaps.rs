@@ -203,6 +203,35 @@ fn a_wiped_member_whose_mates_are_down_takes_their_format_when_they_return() {
     rig.await_ready(&rig.programs.new, [4; 4]);
 }
 
+/// Until a group has made a checkpoint of its own, its ledger rests on the signed export.
+#[test]
+fn a_ledger_outlives_its_folder_of_staged_programs_and_a_damaged_export() {
+    let mut rig = Rig::start(Programs::from_the_last_format(), 17643);
+    let btc = members("BTC");
+    rig.stage(&everyone(), 0);
+    rig.await_ready(&rig.programs.new, [4; 4]);
+    let export = eventually("a member to have the export", || {
+        btc.iter().find_map(|it| fs::read(rig.file(it, "signed")).ok().filter(|it| !it.is_empty()))
+    });
+    rig.kill(&btc[..1]);
+    // Its last signatures.
+    let damaged =
+        [&export[..export.len() - 80], &[!export[export.len() - 80]], &export[export.len() - 79..]];
+    for file in [rig.file(&btc[0], "signed"), rig.data(&btc[0]).join("began-with")] {
+        fs::write(file, damaged.concat()).unwrap();
+    }
+    rig.start_with(BINARY.as_ref(), &btc[0]);
+    rig.await_ready(&rig.programs.new, [4; 4]);
+
+    rig.kill(&btc);
+    for name in &btc {
+        fs::remove_dir_all(rig.data(name).join("upgrade")).unwrap();
+        rig.start_with(BINARY.as_ref(), name);
+    }
+    rig.await_ready(&rig.programs.new, [4; 4]);
+    rig.newer("buy BTC/EUR 0.001 60000 --tif fok --key buyer");
+}
+
 #[test]
 fn a_program_of_another_format_is_not_taken_for_the_exporter() {
     let mut rig = Rig::start(Programs::from_the_last_format(), 17623);
