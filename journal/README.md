@@ -12,6 +12,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 01 [Earlier work](01-earlier-work.md)
 - 02 [What the network costs](02-what-the-network-costs.md)
 - 110 [Three roles over two tables](110-three-roles.md)
+- 1500 [The base of format 8](1500-the-base-of-format-8.md)
 - 216 [One program, one set of rules](216-one-set-of-rules.md)
 - 217 [Dependencies: pins, features and one TLS provider](217-dependencies.md)
 - 148 [A program with no liar, and one TLS provider](148-a-program-with-no-liar.md)

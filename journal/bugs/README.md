@@ -78,7 +78,6 @@ The file says which case is left.
 - [A new asset failed every granted key's calls over all assets](listing-fails-a-granted-keys-calls.md)
 - [A market order was priced from a watched book of any age](market-order-is-priced-from-an-old-watch.md)
 - [A new grant revived a cancel that its revocation had barred](new-grant-revives-a-cancel.md)
-- [One request of format 7 kept every older broker from serving its account](new-request-blinds-old-brokers.md)
 - [ops-absent-archive-skips-trades: an honest member denied history that it could not read](ops-absent-archive-skips-trades.md)
 - [Members signed other commits at heights of their own history](ops-copy-back-signs-used-heights.md)
 - [Wrong clocks at a start threw a group's time ahead](panel-kb18-group-time-thrown-ahead.md)
@@ -86,6 +85,7 @@ The file says which case is left.
 - [A replacement that never trades can hold up later takers](place-holds-up-takers-at-no-cost.md)
 - [Brokers never left a member that dropped only seals](seal-dropper-is-never-left.md)
 - [A sweep's last attempt leaves no time for an appeal](sim-forging-group-delays-a-sweep.md)
+- [A cancel by a shared client id changed one of two orders, if a look-up was slow](slow-look-up-takes-back-one-of-two-orders.md)
 - [A sound order is refused as `superseded` just after another program's refusal](sound-order-superseded-after-refusal.md)
 - [Millions of offers that expired together aborted takers](stress-kb21-mass-expiry.md)
 - [Founders that split between two numbers barred the symbol](two-numbers-for-one-symbol.md)
@@ -114,6 +114,7 @@ It was reported, and breaks no promise.
 It needs a program that can no longer take part.
 
 - [A latecomer that had staged a later time stays behind](latecomer-with-a-later-time-stays-behind.md)
+- [One request of format 7 kept every older broker from serving its account](new-request-blinds-old-brokers.md)
 - [Format 3's FIX gateway goes silent at its first share](shares-old-fix-gateway-goes-silent.md)
 
 ## Fixed
@@ -341,6 +342,7 @@ A file may still note a small limit of its fix.
 - [An order left the FIX gateway after its client's Logout](fix-order-leaves-after-logout.md)
 - [FIX called an open successor delisted](fix-order-misses-successor.md)
 - [fix-order-overtakes-mass-cancel: an order was rejected for funds that a mass cancel was freeing](fix-order-overtakes-mass-cancel.md)
+- [A FIX order passed its session's mass cancel](fix-order-passes-its-mass-cancel.md)
 - [fix-order-runs-before-ioc-ends: an order was rejected for funds that an IOC still held](fix-order-runs-before-ioc-ends.md)
 - [fix-orders-go-unsealed: one liar jumped every FIX order](fix-orders-go-unsealed.md)
 - [FIX placed orders after the mass cancel that was meant for them](fix-orders-outlive-a-mass-cancel.md)
@@ -584,6 +586,7 @@ A file may still note a small limit of its fix.
 - [An order outlived its session's switch](order-outlives-its-sessions-switch.md)
 - [The queue that an outage left was called an overload](order-queue-of-an-outage-called-overload.md)
 - [A replaced spare said `ready` for good](order-replaced-spare-stays-ready.md)
+- [An order rested after a cancel by its client id had found none](order-rests-after-its-cancel-by-client-id.md)
 - [A retired peer counted among "all three others"](order-retired-peer-counts-as-a-witness.md)
 - [A member that returned after a handover never took the checkpoint](order-returning-member-refuses-checkpoint-after-handover.md)
 - [A sound member took a rival chain's checkpoint](order-rival-checkpoint-captures-a-member.md)
@@ -613,6 +616,7 @@ A file may still note a small limit of its fix.
 - [The page's word on an order was stale or missing](page-says-resting-after-the-end.md)
 - [The page signed whatever its broker had prepared](page-signs-what-the-broker-prepares.md)
 - [A page's first order went to the founding market](page-starts-with-founding-markets.md)
+- [The page's test of an outage took a late fill for none](page-test-takes-a-late-fill-for-none.md)
 - [Two tabs placed the same order twice](page-two-tabs-place-one-order.md)
 - [Pages of commits never ended](pages-of-commits-never-end.md)
 - [A payment that was made was answered as refused](paid-retry-is-refused.md)
@@ -702,6 +706,7 @@ A file may still note a small limit of its fix.
 - [Refused edits kept their places](refused-edits-keep-their-places.md)
 - [New files could not be verified after a joining and handovers](renewed-file-cannot-be-told.md)
 - [A repeat was called bad input, not sent, or another action](repeat-is-judged-by-the-present.md)
+- [The repeat of an order that had traded was told `never_ran`](repeat-is-told-that-it-never-ran.md)
 - [The repeat of a payment with `--save` looked failed](repeat-with-save-fails.md)
 - [Repeats of large batches timed out](repeated-batches-time-out.md)
 - [The repeat of an edit failed while one listed broker was down](repeated-edit-needs-every-broker.md)
@@ -714,11 +719,13 @@ A file may still note a small limit of its fix.
 - [`--replaces` dropped the old order's fee](replaces-drops-the-fee.md)
 - [A request that is too new for its group holds up a mass cancel](request-too-new-for-its-group-holds-up-cancels.md)
 - [Withdrawals went on to a leaked reserve key](reserve-key-cannot-be-replaced.md)
+- [`resolve` said that a paid transfer had moved nothing](resolve-says-a-paid-transfer-moved-nothing.md)
 - [A member never saved a checkpoint that it passed after the others had restarted](restart-forgets-vote-on-a-checkpoint.md)
 - [A group stopped for good when a seal was ordered again across a restart](restart-withholds-parts-of-a-repeated-seal.md)
 - [A resting spare shuns its nearest mate](resting-spare-shuns-its-nearest-mate.md)
 - [A liar and a retired key certify a wrong guess](retired-key-completes-a-wrong-guess.md)
 - [After a relisting, the ledger called a repeat another action](retry-after-relisting-is-another-action.md)
+- [An edit's retry said both "may have run" and "try again"](retry-both-may-have-run-and-is-safe.md)
 - [A cancel of a retry from format 5 left the order open](retry-from-format-5-cancels-nothing.md)
 - [`fetch_order` denied an order whose first try had run](retry-id-is-not-found.md)
 - [A test took an order that claims again for a later one](retry-is-taken-for-a-later-order.md)
@@ -732,7 +739,9 @@ A file may still note a small limit of its fix.
 - [With no lease, a stop in one market or a reduction was not sent](rust-stop-cannot-learn-its-market.md)
 - [A call at another broker got the owner's private answer](same-url-at-another-broker.md)
 - [A bid that was saved in a cut waits at the healing, and is passed](saved-bid-waits-and-is-passed.md)
+- [One member that dropped seals barred every taker of an honest broker](seal-dropper-bars-all-takers.md)
 - [A sealed cancel by client id showed the hidden key](sealed-cancel-shows-key.md)
+- [With `seal=True`, Python's broker learned whose orders they were](sealed-orders-broker-learns-its-key.md)
 - [A sealed switch missed an asset that had joined](sealed-switch-misses-joined-asset.md)
 - [A seat was handed to a peer that could not sign](seat-goes-to-a-copied-disk.md)
 - [A seat was handed to a peer that had stopped](seat-is-handed-to-a-dead-peer.md)
@@ -742,6 +751,7 @@ A file may still note a small limit of its fix.
 - [A seatless broker with a slow clock called a good pass bad](seatless-relay-goes-by-own-clock.md)
 - [An edit of an unanswered edit ignored earlier fills](second-edit-ignores-fills.md)
 - [Files from HTTP and Python lacked an added asset's charter](served-files-lack-a-charter.md)
+- [Idle WebSocket sessions used up a member's files, or shut its HTTP API out](sessions-use-up-a-members-files.md)
 - [A reader of whole commits counted shared trades twice](shares-counted-twice-in-commits.md)
 - [One short disk beside a far member stopped new business](short-disk-beside-a-far-member.md)
 - [One faulty member could have its group begin format 7 from the short export](short-export-is-taken.md)
@@ -777,6 +787,7 @@ A file may still note a small limit of its fix.
 - [Switches that fired amid fills took gigabytes](switches-amid-fills-fill-memory.md)
 - [A third revocation fails the stop of a key that was never granted](third-revocation-fails-every-stop.md)
 - [Python's ticker stayed with a delisted market](ticker-stays-with-delisted-market.md)
+- [Deleting an old folder of staged programs lost a quiet group's ledger](tidied-upgrade-folder-loses-the-ledger.md)
 - [A transfer's client id ends with its key](transfer-id-ends-with-its-key.md)
 - [A copy of a directory of format 5 started beside its twin](twin-check-skipped-at-the-upgrade.md)
 - [Two members that are rebuilt at new addresses never rejoin](two-moved-members-never-rejoin.md)
