@@ -963,7 +963,7 @@ components:
     Whole: {type: string, pattern: "^[0-9]+$", description: A 64-bit whole number.}
     Time: {type: integer, minimum: 0, maximum: 9007199254740991, description: "Milliseconds since the Unix epoch, in a group's time."}
     Height: {type: integer, minimum: 1, maximum: 9007199254740991}
-    Account: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: "An Ed25519 public key. In mixed case it carries a checksum, and a mistyped one is refused. Answers use lower case."}
+    Account: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: "An Ed25519 public key. Its capitals are a checksum, and a mistyped one is refused. Answers always have it, and a payee must."}
     ActionId: {type: string, pattern: "^[0-9]{1,4}-[0-9]{1,19}-[0-9a-fA-F]{32}$", description: GROUP-ADMIT_BY-TAG. An order keeps it for life.}
     FillId: {type: string, description: HOME_GROUP-SEQUENCE.}
     TradeId: {type: string, description: "FILL-MARKET-POSITION. Both parties and the public see the same id for a trade."}

@@ -392,13 +392,11 @@ async def test_a_maker_has_its_own_trades_and_certificate_and_no_other_makers(
     for text in proof.file, *(it.text for it in certificates):
         encoded = re.findall('"([A-Za-z0-9+/]{100,})=*"', text)
         shown = b"".join(base64.b64decode(it + "==") for it in encoded)
-        assert bytes.fromhex(taker.account) in shown or taker.account in text.lower()
+        assert bytes.fromhex(taker.account) in shown or taker.account.lower() in text.lower()
         assert bytes.fromhex(other.account) not in shown
-        assert other.account not in text.lower()
+        assert other.account.lower() not in text.lower()
     for certificate in certificates:
-        assert [(it.id, it.taker.lower()) for it in proved(dev, certificate)] == [
-            (own.id, taker.account)
-        ]
+        assert [(it.id, it.taker) for it in proved(dev, certificate)] == [(own.id, taker.account)]
     (tmp_path / "fill.json").write_text(hl.certificate_file(dev.network, certificates[:1]))
     assert own.id in run("verify", "--json", "--genesis", dev.genesis, tmp_path / "fill.json")
 
@@ -459,7 +457,7 @@ async def test_a_viewer_of_two_makers_gets_each_share_at_the_place_that_it_lists
         for maker in makers:
             (listed,) = await maker.fetch_my_trades(MARKET)
             (shown,) = proved(dev, await viewer.fetch_fill(listed.place))
-            assert shown.maker.lower() == maker.account
+            assert shown.maker == maker.account
 
 
 async def test_a_float_of_16_digits_is_paid_to_the_atom(dev: Founded, trader: NewTrader) -> None:

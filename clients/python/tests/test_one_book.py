@@ -98,9 +98,7 @@ async def test_a_bid_with_no_claim_has_its_fills_and_their_proofs(
     assert (await buyer.fetch_order(bid.id)).filled == D("0.2")
     certificate = bid.trades[0].certificate
     assert certificate
-    assert {it.taker.lower() for it in hl.verify_certificate(dev.network, certificate)} == {
-        buyer.account
-    }
+    assert {it.taker for it in hl.verify_certificate(dev.network, certificate)} == {buyer.account}
 
     files = [hl.certificate_file(dev.network, [certificate])]
     for client, order in zip([*makers, buyer], [*asks, bid], strict=True):

@@ -141,6 +141,15 @@ async def test_a_transfer_that_nobody_could_spend_is_refused(trader: NewTrader) 
         typo = address[:at] + ("1" if address[at] == "0" else "0") + address[at + 1 :]
         with pytest.raises(hl.BadRequest, match="mistyped"):
             await client.transfer("EUR", 1, typo)
+        with pytest.raises(hl.BadRequest, match="copy it"):
+            await client.transfer("EUR", 1, typo.lower())
+
+
+def test_an_account_is_no_secret_key(tmp_path: Path) -> None:
+    (file := tmp_path / "key").touch(0o600)
+    file.write_text(hl.Key.generate().public)
+    with pytest.raises(hl.BadRequest, match="is an account"):
+        hl.Key.load(file)
 
 
 async def test_a_memo_is_in_the_payees_history(trader: NewTrader) -> None:

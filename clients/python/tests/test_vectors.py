@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from harbourline import BadRequest, Key, Network, keys
+from harbourline import BadRequest, Key, Network
 from harbourline._native import checksummed
 from harbourline.network import Scale
 
@@ -50,7 +50,7 @@ def test_the_id_of_a_network_that_delays_cancels(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("address", VECTORS["accounts"])
 def test_checksums(address: str) -> None:
-    assert checksummed(keys.parse_key(address)) == address
+    assert checksummed(address.lower()) == address
 
 
 def test_a_key_file_must_be_private(tmp_path: Path) -> None:

@@ -31,6 +31,8 @@ export const newSecret = () => toHex(crypto.getRandomValues(new Uint8Array(32)))
  */
 export async function importKeyPair(secret) {
   if (!/^[0-9a-f]{64}$/i.test(secret.trim())) throw badRequest("a secret key is 64 hex digits");
+  // The core's rule, which cannot be asked, since the core never sees a secret.
+  if (/[a-f]/.test(secret) && /[A-F]/.test(secret)) throw badRequest("that is an account, and not a secret key, which has no mix of capital and small letters");
   const pkcs8 = fromHex(PKCS8_PREFIX + secret.trim());
   const load = (/** @type {boolean} */ isOpen) => crypto.subtle.importKey("pkcs8", pkcs8, "Ed25519", isOpen, ["sign"]);
   const { x = "" } = await crypto.subtle.exportKey("jwk", await load(true));

@@ -229,6 +229,8 @@ test("an account is shown with its checksum, so a slip in it is refused", async 
   const to = bob.account.replace(/[A-F]/, (letter) => letter.toLowerCase());
   assert.notEqual(to, bob.account);
   await assert.rejects(alice.transfer({ asset: "EUR", amount: "1", to }), { code: "bad_request" });
+  await assert.rejects(alice.transfer({ asset: "EUR", amount: "1", to: to.toLowerCase() }), { code: "bad_request", message: /checksum/ });
+  await assert.rejects(harbourline.signerOf(bob.account), { code: "bad_request", message: /is an account/ });
 });
 
 test("a granted key does what its grant says, until it is revoked", async (context) => {

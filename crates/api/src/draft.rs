@@ -7,7 +7,7 @@ use base64::prelude::*;
 use harbourline_client::{Options, VALID_FOR_MS, admitting_group};
 use harbourline_types::{
     Account, Action, ActionId, Asset, ClientId, Fee, Genesis, GroupId, Memo, Millis, NamedOrder,
-    Order, PublicKey, Request, Rights, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
+    Order, Payee, PublicKey, Request, Rights, Side, Stamp, SweepLeg, TimeInForce, codec, limits,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -85,7 +85,7 @@ enum DraftAction {
         fee: Option<DraftFee>,
     },
     Transfer {
-        to: Account,
+        to: Payee,
         amount: String,
         memo: Option<String>,
     },
@@ -113,13 +113,13 @@ enum DraftAction {
 #[derive(Clone, Copy, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct DraftFee {
-    to: Account,
+    to: Payee,
     ppm: u32,
 }
 
 impl DraftFee {
     fn build(self) -> Fee {
-        Fee { to: self.to, ppm: self.ppm }
+        Fee { to: self.to.0, ppm: self.ppm }
     }
 }
 
@@ -271,7 +271,7 @@ impl DraftAction {
             }
             Self::Transfer { to, amount, .. } => {
                 let asset = group.and_then(|group| genesis.asset(group)).ok_or_else(needs_asset)?;
-                Action::Transfer { to: *to, amount: asset.scale().parse(amount)? }
+                Action::Transfer { to: to.0, amount: asset.scale().parse(amount)? }
             }
             Self::CancelAll { market } => {
                 let market = market.as_ref().map(|name| genesis.find_market(name)).transpose()?;
@@ -462,7 +462,8 @@ mod tests {
 
     #[test]
     fn nothing_is_rounded_guessed_or_ignored() {
-        let pay = json!({ "type": "transfer", "to": "00".repeat(32), "amount": "1" });
+        let pay =
+            json!({ "type": "transfer", "to": fixture::trader_key(1).public(), "amount": "1" });
         let (buy, first) = (place(json!({})), place(json!({ "client_id": "1" })));
         for (asset, actions, code) in [
             (None, json!([place(json!({ "price": "2.55" }))]), Code::BadAmount),

@@ -181,7 +181,7 @@ fn change(cx: &Context, commit: &AccountCommit) -> Result<Change> {
         match *record {
             Record::Transferred { id, from, to, amount, .. }
             | Record::Trickled { id, from, to, amount } => {
-                let (id, from, to) = (id.to_string(), from.checksummed(), to.checksummed());
+                let (id, from, to) = (id.to_string(), from.to_string(), to.to_string());
                 let memo = record.memo().map(|it| it.to_string());
                 transfers.push(Transfer { id, from, to, amount: scale.format(amount), memo });
             }

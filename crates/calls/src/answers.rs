@@ -165,7 +165,7 @@ impl Intent {
                 None => (IntentKind::Setting, "set the dead man's switch".into()),
             },
         };
-        let (id, account) = (signed.id.to_string(), signed.owner.checksummed());
+        let (id, account) = (signed.id.to_string(), signed.owner.to_string());
         Intent { id, kind, account, client_id: signed.client_id.map(|it| it.to_string()), text }
     }
 }
@@ -248,7 +248,7 @@ impl Context {
             }
             Effect::NothingToCancel { order } => self.taken_back(answered, order, [None; 3]).await,
             Effect::Transferred { to, amount } => {
-                let (to, amount) = (to.checksummed(), self.genesis[group].scale().format(amount));
+                let (to, amount) = (to.to_string(), self.genesis[group].scale().format(amount));
                 Answer::Transferred(Transferred { answered, to, amount })
             }
             Effect::Acknowledged { closed } => {

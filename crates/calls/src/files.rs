@@ -163,8 +163,8 @@ fn trades(cx: &Context, genesis: &Genesis, terms: &Terms) -> Result<Vec<FillTrad
             price: units.price.format(trade.price),
             amount: units.size.format(trade.lots),
             cost: units.cost(u128::from(trade.price) * u128::from(trade.lots)),
-            taker: trade.taker().owner.checksummed(),
-            maker: trade.maker().owner.checksummed(),
+            taker: trade.taker().owner.to_string(),
+            maker: trade.maker().owner.to_string(),
         })
     };
     identified(terms).map(show).collect()
@@ -240,7 +240,7 @@ fn proved(
             let (facts, each) =
                 (proved.facts.as_ref(), proved.fills.iter().map(|it| trades(cx, genesis, it)));
             Proved {
-                account: facts.map(|it| it.owner.checksummed()),
+                account: facts.map(|it| it.owner.to_string()),
                 id: facts.map(|it| it.id.to_string()),
                 status: facts.map(|it| it.status().to_owned()),
                 trades: each.collect::<Result<Vec<_>>>()?.concat(),
@@ -248,13 +248,13 @@ fn proved(
             }
         }
         Contents::Proof(_, finding) => Proved {
-            account: finding.owner.map(|it| it.checksummed()),
+            account: finding.owner.map(|it| it.to_string()),
             id: Some(finding.question.order.to_string()),
             holds: finding.holds,
             ..bare(FileKind::Proof)
         },
         Contents::Statement(it) => {
-            Proved { account: Some(it.account.checksummed()), ..bare(FileKind::Statement) }
+            Proved { account: Some(it.account.to_string()), ..bare(FileKind::Statement) }
         }
         Contents::Export(_) => bare(FileKind::Export),
     })

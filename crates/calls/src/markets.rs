@@ -129,7 +129,7 @@ pub fn network(cx: &Context, brokers: Vec<String>) -> Network {
             symbol: symbol.clone(),
             group: group.0,
             decimals: *decimals,
-            reserve: reserve.map(|it| it.checksummed()),
+            reserve: reserve.map(|it| it.to_string()),
         }
     };
     let market = |listing: types::Listing| {
@@ -153,7 +153,7 @@ pub fn network(cx: &Context, brokers: Vec<String>) -> Network {
         id: genesis.id().to_string(),
         name: genesis.name.clone(),
         is_test: genesis.test_network,
-        account: cx.account().ok().map(|it| it.checksummed()),
+        account: cx.account().ok().map(|it| it.to_string()),
         assets: genesis.groups().map(asset).collect(),
         markets: present.into_iter().filter_map(market).collect(),
         past_markets: past.into_iter().filter_map(market).collect(),

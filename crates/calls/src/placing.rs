@@ -123,7 +123,7 @@ impl From<TimeInForce> for types::TimeInForce {
 
 impl From<types::Fee> for Fee {
     fn from(fee: types::Fee) -> Fee {
-        Fee { to: fee.to.checksummed(), ppm: fee.ppm }
+        Fee { to: fee.to.to_string(), ppm: fee.ppm }
     }
 }
 

@@ -209,8 +209,7 @@ pub async fn sweep(cx: &Context, sweep: Sweep) -> Result<Placed> {
 }
 
 pub fn payee(text: &str) -> Result<Account> {
-    let to: Account = parse(text)?;
-    to.is_usable().then_some(to).ok_or_else(|| bad(format!("nobody can sign for the account {to}")))
+    parse(text).map(|harbourline_types::Payee(account)| account)
 }
 
 impl Payment {
@@ -264,7 +263,7 @@ pub async fn outcome_of(
             let why = format!(
                 "{id} is too old for its group to know, and is not in the history of {}; it may be another \
                  account's, so ask again with the `account` that it was signed for, and do not sign anew",
-                account.checksummed()
+                account
             );
             match cx.client.first_answer(id, Fate::Forgotten).await {
                 Ok(answer) => Ok(Ok(client::Answer { is_repeat: false, ..answer })),

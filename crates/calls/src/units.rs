@@ -113,7 +113,7 @@ impl Shared {
             cost: units.cost(value_of([trade])),
             fee: trade.fee.map(fee),
             time: trade.time.unwrap_or(time),
-            counterparty: trade.counterparty.owner.checksummed(),
+            counterparty: trade.counterparty.owner.to_string(),
             place: place.map(|it| it.to_string()),
         })
     }

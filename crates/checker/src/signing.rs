@@ -1,7 +1,8 @@
 //! Keys, signed messages and action ids.
 
 use crate::wire::{Bytes, Digest, Id, Key, Request};
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{SigningKey, VerificationKeyBytes};
 use serde::Serialize;
 use std::collections::HashMap;
 
@@ -52,9 +53,16 @@ pub fn action_id(request: &Request) -> Id {
     Id { admit_by: request.admit_by, group: request.group, tag }
 }
 
-/// Whether the key is a point of the curve. No secret key belongs to any other.
+/// Whether the key is in the group of prime order. No seed gives any other.
 pub fn is_usable(key: Key) -> bool {
-    VerificationKey::try_from(key.0).is_ok()
+    CompressedEdwardsY(key.0).decompress().is_some_and(|point| point.is_torsion_free())
+}
+
+/// The account as text: a letter is a capital if the same hex digit of its hash is 8 or more.
+pub fn checksummed(key: Key) -> String {
+    let case =
+        |(digit, mask): (char, char)| if mask < '8' { digit } else { digit.to_ascii_uppercase() };
+    hex::encode(key.0).chars().zip(blake3::hash(&key.0).to_hex().chars()).map(case).collect()
 }
 
 /// The key of each account.

@@ -206,7 +206,7 @@ fn keys_transfers_and_mistakes() {
     dev.text("carol", &format!("deposit eur 100.5 {dave}"));
     dev.fails("alice", &format!("deposit EUR 1 {dave}"), "not the key of EUR's reserve");
     dev.text("dave", "withdraw EUR 0.25");
-    dev.text("dave", &format!("transfer EUR 0.25 {}", alice.to_lowercase()));
+    dev.text("dave", &format!("transfer EUR 0.25 {alice}"));
     assert_eq!(dev.text("dave", "balances"), "ASSET  FREE    ESCROWED\nEUR    100.00  0.00\n");
 
     let sell = format!("sell BTC/EUR 1 70000 --account {alice}");
@@ -249,7 +249,7 @@ fn keys_transfers_and_mistakes() {
     let signed: Vec<_> = rows
         .skip(1)
         .filter(|row| !row[15].is_empty())
-        .map(|row| (row[3], row[15] == dave.to_lowercase()))
+        .map(|row| (row[3], row[15] == dave))
         .collect();
     assert_eq!(
         signed,
@@ -264,6 +264,7 @@ fn keys_transfers_and_mistakes() {
 
     let last = if dave.ends_with('0') { '1' } else { '0' };
     for (line, message) in [
+        (&*format!("transfer EUR 1 {}", dave.to_lowercase()), "its checksum"),
         (&*format!("transfer EUR 1 {}{last}", &dave[..63]), "it was mistyped"),
         ("sell BTC/USD 1 1", "it has BTC/EUR, GOLD/EUR, GOLD/BTC"),
         ("sell BTC/EUR 0.0005 60000", "not a multiple of 0.001 BTC"),
@@ -361,7 +362,7 @@ fn trades_give_the_balances_to_the_atom_and_can_be_paged_and_resumed() {
     dev.text("bob", "statement bob.csv --asset EUR");
     dev.text("bob", "verify bob.csv");
     let csv = std::fs::read_to_string(dev.dir.path().join("bob.csv")).unwrap();
-    let signer = dev.account("bob").to_lowercase();
+    let signer = dev.account("bob");
     let has =
         |cells: &str, more: &str| csv.lines().any(|row| row.contains(cells) && row.contains(more));
     assert!(has(",order,,,,BTC/EUR,buy,2.000,50000,", &signer), "{csv}");

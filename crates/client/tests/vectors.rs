@@ -755,7 +755,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "network": genesis.id(),
         "requests": requests(&genesis),
         "records": records().iter().chain(&later_records()).chain(&listing_records()).chain(&reduction_and_candles()).chain(&book_records()).map(both).collect::<Value>(),
-        "accounts": ([0, 1].map(|trader| party(trader, 0).owner.checksummed())),
+        "accounts": ([0, 1].map(|trader| party(trader, 0).owner.to_string())),
         "fingerprints": fingerprints(),
         "try_under": both(&Extra::TryUnder("quote-17".parse().unwrap())),
         "merkle": merkle_trees(),

@@ -1,7 +1,7 @@
 //! A key file holds the 64 hex digits of an Ed25519 seed. Only its owner may read it, and it is
 //! never overwritten.
 
-use harbourline_types::SecretKey;
+use harbourline_types::{NotASecret, SecretKey};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -14,8 +14,8 @@ pub enum KeyFileError {
     Exists(PathBuf),
     #[error("other users can reach the key file {0}; run chmod 600 on it")]
     Exposed(PathBuf),
-    #[error("{0} is not a key file: it should hold 64 hex digits")]
-    Malformed(PathBuf),
+    #[error("{0} is not a key file: {1}")]
+    Malformed(PathBuf, NotASecret),
     #[error("key file {0}: {1}")]
     Io(PathBuf, io::Error),
 }
@@ -57,13 +57,12 @@ pub fn load(path: &Path) -> Result<SecretKey, KeyFileError> {
     let file = File::open(path).map_err(io)?;
     let mut bytes = Vec::new();
     (&file).take(1024).read_to_end(&mut bytes).map_err(io)?;
-    let mut seed = [0; 32];
-    let digits = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii();
-    hex::decode_to_slice(digits, &mut seed).map_err(|_| KeyFileError::Malformed(path.into()))?;
+    let key = String::from_utf8_lossy(&bytes).parse();
+    let key = key.map_err(|why| KeyFileError::Malformed(path.into(), why))?;
     if file.metadata().map_err(io)?.permissions().mode() & 0o077 != 0 {
         return Err(KeyFileError::Exposed(path.into()));
     }
-    Ok(SecretKey::from_seed(seed))
+    Ok(key)
 }
 
 #[cfg(test)]
@@ -82,6 +81,8 @@ mod tests {
         fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
         assert!(matches!(load(&path), Err(KeyFileError::Exposed(_))));
         fs::write(&path, "secret").unwrap();
-        assert!(matches!(load(&path), Err(KeyFileError::Malformed(_))));
+        assert!(matches!(load(&path), Err(KeyFileError::Malformed(..))));
+        fs::write(&path, key.public().to_string()).unwrap();
+        assert!(matches!(load(&path), Err(KeyFileError::Malformed(_, NotASecret::Account))));
     }
 }

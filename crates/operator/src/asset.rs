@@ -7,7 +7,7 @@ use crate::network::Network;
 use crate::{check, spec::AssetSpec};
 use anyhow::{Context, Error, Result, ensure};
 use harbourline_node::{AssetFile, Config};
-use harbourline_types::{Account, Asset, Genesis, GroupId, Measure, Newcomer, Panel, QUORUM};
+use harbourline_types::{Asset, Genesis, GroupId, Measure, Newcomer, Panel, Payee, QUORUM};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ pub struct ProposeArgs {
     supply: String,
     /// The issuer's account, in which the whole supply starts
     #[arg(long, value_name = "ACCOUNT")]
-    reserve: Account,
+    reserve: Payee,
     /// The running network's genesis file
     #[arg(long, value_name = "FILE", env = "HARBOURLINE_GENESIS", default_value = "genesis.json")]
     genesis: PathBuf,

@@ -125,9 +125,8 @@ impl<'a> Table<'a> {
                  put the amount in quotes if it has a comma, and else make its column the last"
             );
         }
-        let key: Account =
-            account.parse().map_err(|why| anyhow!("the account {account:?}: {why}"))?;
-        ensure!(key.is_usable(), "nobody can sign for the account {key}");
+        let key = Account::payee(account);
+        let key = key.map_err(|why| anyhow!("the account {account:?}: {why}"))?;
         let group = genesis.find_asset(asset)?.0;
         let amount = plain_decimal(amount, mark)?;
         Ok(((key, group), scales[group.index()].parse(&amount)?))
@@ -191,7 +190,7 @@ mod tests {
     /// Reads `text` with `@a` and `@b` standing for two accounts, into assets of 2 decimals.
     fn balances(text: &str, mark: Option<DecimalMark>) -> Result<Opening, String> {
         let [a, b] = [0, 1].map(|trader| fixture::trader_key(trader).public().to_string());
-        let text = text.replace("@a", &a).replace("@b", &b.to_uppercase());
+        let text = text.replace("@a", &a).replace("@b", &b).replace("@c", &b.to_lowercase());
         read(&text, &fixture::small_network(2, 1, 1).0, mark).map_err(|error| format!("{error:#}"))
     }
 
@@ -221,6 +220,12 @@ mod tests {
         ] {
             assert_eq!(balances(text, mark).as_ref(), Ok(&clean), "{text}");
         }
+    }
+
+    #[test]
+    fn an_account_with_no_checksum_gets_no_balance() {
+        let refusal = balances("account,asset,amount\n@c,A0,1", None).unwrap_err();
+        assert!(refusal.contains("line 2") && refusal.contains("checksum"), "{refusal}");
     }
 
     #[test]

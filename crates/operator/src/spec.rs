@@ -5,7 +5,7 @@ use crate::descriptor::Descriptor;
 use anyhow::{Context, Result, anyhow, ensure};
 use harbourline_types::FENCED;
 use harbourline_types::{
-    Account, Asset, Digest, Genesis, GenesisFile, Market, Member, SEATS, Timings, codec,
+    Asset, Digest, Genesis, GenesisFile, Market, Member, Payee, SEATS, Timings, codec,
 };
 use serde::Deserialize;
 
@@ -38,7 +38,7 @@ pub struct Spec {
 pub struct AssetSpec {
     pub symbol: String,
     pub decimals: u8,
-    pub reserve: Option<Account>,
+    pub reserve: Option<Payee>,
 }
 
 /// Steps are quoted decimals, because TOML's own are inexact.
@@ -122,7 +122,7 @@ impl AssetSpec {
             symbol: symbol.clone(),
             decimals: *decimals,
             supply: 0,
-            reserve: *reserve,
+            reserve: reserve.map(|it| it.0),
             members,
         })
     }

@@ -33,7 +33,17 @@ impl SecretKey {
     }
 }
 
+/// The seed in the text of a key file. The error never quotes the text.
 #[pyfunction]
-pub fn checksummed(key: [u8; 32]) -> String {
-    PublicKey(key).checksummed()
+pub fn seed_in(text: &str, what: &str) -> PyResult<Vec<u8>> {
+    let key = text.parse::<types::SecretKey>();
+    Ok(key.map_err(|why| bad_request(format!("{what}: {why}")))?.seed().into())
+}
+
+/// The account or public key in `text`, with its checksum. The error never quotes the text.
+#[pyfunction]
+#[pyo3(signature = (text, what = "an account"))]
+pub fn checksummed(text: &str, what: &str) -> PyResult<String> {
+    let key = text.trim().parse::<PublicKey>();
+    Ok(key.map_err(|why| bad_request(format!("{what}: {why}")))?.to_string())
 }

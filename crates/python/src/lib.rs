@@ -17,7 +17,7 @@ mod _native {
     use crate::{
         core::Core,
         frames::{from_bytes, split, to_bytes},
-        keys::{SecretKey, checksummed},
+        keys::{SecretKey, checksummed, seed_in},
     };
 
     #[pymodule_export]

@@ -152,10 +152,29 @@ impl<'a> postcard::de_flavors::Flavor<'a> for Frame<'a> {
     }
 }
 
-/// Declares a fixed-size byte string: hex as text, a length and the raw bytes in binary. A last
-/// argument checks the text that a value was read from.
+/// Declares a fixed-size byte string: hex as text, a length and the raw bytes in binary. With
+/// `own_text`, `Display` and `FromStr` are left to the caller.
 macro_rules! byte_string {
-    ($(#[$doc:meta])* $name:ident, $len:expr $(, $check:path)?) => {
+    ($(#[$doc:meta])* $name:ident, $len:expr) => {
+        $crate::codec::byte_string!($(#[$doc])* $name, $len, own_text);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = String;
+            fn from_str(text: &str) -> Result<Self, String> {
+                let mut bytes = [0; $len];
+                hex::decode_to_slice(text, &mut bytes)
+                    .map_err(|_| format!("expected {} hex digits", $len * 2))?;
+                Ok(Self(bytes))
+            }
+        }
+    };
+    ($(#[$doc:meta])* $name:ident, $len:expr, own_text) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         pub struct $name(pub [u8; $len]);
@@ -179,26 +198,9 @@ macro_rules! byte_string {
             }
         }
 
-        impl std::fmt::Display for $name {
-            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                f.write_str(&hex::encode(self.0))
-            }
-        }
-
         impl std::fmt::Debug for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
                 write!(f, "{}..", hex::encode(&self.0[..6]))
-            }
-        }
-
-        impl std::str::FromStr for $name {
-            type Err = String;
-            fn from_str(text: &str) -> Result<Self, String> {
-                let mut bytes = [0; $len];
-                hex::decode_to_slice(text, &mut bytes)
-                    .map_err(|_| format!("expected {} hex digits", $len * 2))?;
-                $($check(&Self(bytes), text)?;)?
-                Ok(Self(bytes))
             }
         }
 

@@ -34,7 +34,8 @@ impl Newcomer {
         let Asset { symbol, decimals, reserve, members, .. } = &self.asset;
         let numbers = genesis.assets.len()..genesis.most_groups();
         let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
-        let keys = BTreeSet::from_iter(members.iter().map(|it| it.key).filter(|it| it.is_usable()));
+        let keys =
+            BTreeSet::from_iter(members.iter().map(|it| it.key).filter(|it| it.is_on_curve()));
         if !numbers.contains(&self.group.index()) {
             Err(format!(
                 "a new group's number must be at least {} and below {}",
@@ -44,7 +45,7 @@ impl Newcomer {
             Err(format!("a symbol has 1 to {MAX_SYMBOL} of A-Z, a-z, 0-9, '-', '.' and '_'"))
         } else if *decimals > 19 {
             Err(format!("{symbol} has more than 19 decimals"))
-        } else if !reserve.is_some_and(|it| it.is_usable()) {
+        } else if !reserve.is_some_and(|it| it.is_on_curve()) {
             Err(format!("{symbol} needs a reserve account that somebody can sign for"))
         } else if keys.len() < members.len() {
             Err(format!("each member of {symbol} needs a usable key of its own"))

@@ -75,7 +75,7 @@ impl Rights {
         let rights = [
             self.trade.then(|| "trade".to_owned()),
             self.name_offers.then(|| "name offers".to_owned()),
-            self.fee.map(|Fee { to, ppm }| format!("pay {ppm} ppm to {}", to.checksummed())),
+            self.fee.map(|Fee { to, ppm }| format!("pay {ppm} ppm to {to}")),
             self.withdraw.then(|| "withdraw".to_owned()),
             (self.daily_limit > 0).then(daily),
         ];

@@ -9,6 +9,7 @@ from decimal import Decimal
 from typing import TYPE_CHECKING, Literal, Unpack, cast
 
 from . import views
+from ._native import checksummed
 from .core import Json
 from .errors import (
     AlreadyRan,
@@ -19,7 +20,7 @@ from .errors import (
     OutcomeUnknown,
     Refused,
 )
-from .keys import Key, parse_key
+from .keys import Key
 from .network import Amount, Network, exact, number, text
 from .placing import Placing
 from .reader import Reader, symbols
@@ -357,7 +358,7 @@ class Client(Reader):
         await self._in_each(self._acts.withdrawPasses({"assets": symbols(assets)}), assets)
 
     def _other_key(self, public: str) -> str:
-        if (key := parse_key(public, "a public key").hex()) == self.account:
+        if (key := checksummed(public, "a public key")) == self.account:
             raise BadRequest("the account's own key cannot be granted or revoked")
         return key
 
@@ -485,14 +486,14 @@ def _fraction(slippage: Amount | float) -> float:
 
 
 def _fee(fee: BrokerFee | None) -> calls.Fee | None:
-    return {"to": parse_key(fee.to).hex(), "ppm": fee.ppm} if fee else None
+    return {"to": fee.to.strip(), "ppm": fee.ppm} if fee else None
 
 
 def _payment(it: TransferRequest) -> calls.Payment:
     return {
         "asset": it.asset,
         "amount": text(it.amount),
-        "to": parse_key(it.to).hex(),
+        "to": it.to.strip(),
         "memo": it.memo,
         "clientId": it.client_id,
         "firstTried": it.first_tried,

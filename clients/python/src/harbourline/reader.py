@@ -9,6 +9,7 @@ from dataclasses import replace
 from typing import TYPE_CHECKING, Literal, Self, cast
 
 from . import views
+from ._native import checksummed
 from .clock import Instant
 from .core import Core, Json, Route, log
 from .errors import (
@@ -21,7 +22,7 @@ from .errors import (
     OrderNotFound,
     Unavailable,
 )
-from .keys import Key, parse_key
+from .keys import Key
 from .network import Market, Network
 from .results import (
     Balance,
@@ -67,7 +68,7 @@ class Reader:
     ) -> None:
         self.network, self._key, self._left_out = network, key, dict[bool, list[str]]()
         account = key.public if key and account is None else account
-        self._account = None if account is None else parse_key(account).hex()
+        self._account = None if account is None else checksummed(account)
         self._retiring: set[asyncio.Task[None]] = set()
         self._connect(brokers)
         self._set_timeout(timeout)

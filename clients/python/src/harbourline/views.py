@@ -58,7 +58,7 @@ _STATUS: dict[str, Literal["open", "closed", "canceled"]] = {
 
 
 def _fee(it: calls.Fee | None) -> BrokerFee | None:
-    return BrokerFee(it["to"].lower(), it["ppm"]) if it else None
+    return BrokerFee(it["to"], it["ppm"]) if it else None
 
 
 def trade(it: calls.Trade, certificate: Certificate | None = None) -> Trade:
@@ -231,9 +231,7 @@ def balance(it: calls.Balance, is_whole: bool = True, in_doubt: tuple[str, ...] 
 
 def change(it: calls.Change, in_doubt: tuple[str, ...] = ()) -> Change:
     payments = tuple(
-        Payment(
-            one["id"], one["from"].lower(), one["to"].lower(), number(one["amount"]), one["memo"]
-        )
+        Payment(one["id"], one["from"], one["to"], number(one["amount"]), one["memo"])
         for one in it["transfers"]
     )
     held, pooled = balance(it["balance"], in_doubt=in_doubt), number(it["pooled"] or "0")
@@ -278,7 +276,7 @@ def ticker(it: calls.Ticker) -> Ticker:
 
 def grant(it: calls.Grant) -> Grant:
     return Grant(
-        it["key"].lower(),
+        it["key"],
         it["trade"],
         it["nameOffers"],
         _fee(it["fee"]),
@@ -295,8 +293,7 @@ def claim(it: calls.Claim) -> Claim:
 
 
 def fill_trade(it: calls.FillTrade) -> FillTrade:
-    sizes, parties = map(number, (it["price"], it["amount"])), (it["taker"], it["maker"])
-    taker, maker = (account.lower() for account in parties)
+    sizes, taker, maker = map(number, (it["price"], it["amount"])), it["taker"], it["maker"]
     return FillTrade(it["id"], it["market"], it["side"], next(sizes), next(sizes), taker, maker)
 
 

@@ -465,7 +465,9 @@ impl Replay {
     /// Under the first rules, funds could go to an account that nobody can sign for.
     pub(super) fn check_payee(&mut self, id: ActionId, payee: &Account) -> Check {
         if self.rules.has(Rule::UsableAccounts) && self.actions.usable.insert(*payee) {
-            require!(payee.is_usable(), Conserved, "{id} pays {payee}, for which nobody can sign");
+            let is_usable =
+                if self.rules >= Rules(8) { payee.is_usable() } else { payee.is_on_curve() };
+            require!(is_usable, Conserved, "{id} pays {payee}, for which nobody can sign");
         }
         Ok(())
     }

@@ -164,8 +164,9 @@ impl Layout {
     }
 
     fn propose(&self, descriptors: &[PathBuf]) -> Result<()> {
-        let (group, reserve) = (self.plan.assets, Signer::funder().key);
-        let terms = format!("--group {group} --decimals 0 --supply {SUPPLY} --reserve {reserve:?}");
+        let (group, reserve) =
+            (self.plan.assets, crate::signing::checksummed(Signer::funder().key));
+        let terms = format!("--group {group} --decimals 0 --supply {SUPPLY} --reserve {reserve}");
         let mut propose = Command::new(&self.plan.binary);
         propose.args(["asset", "propose", &format!("A{group}")]).args(descriptors);
         propose.args(terms.split(' ')).arg("--genesis").arg(self.plan.dir.join("genesis.json"));
@@ -231,7 +232,10 @@ impl Layout {
         for asset in 0..self.plan.assets {
             spec += &format!("[[asset]]\nsymbol = \"A{asset}\"\ndecimals = 0\n");
             spec += &options.asset();
-            balances += &format!("{:?},A{asset},{SUPPLY}\n", Signer::funder().key);
+            balances += &format!(
+                "{},A{asset},{SUPPLY}\n",
+                crate::signing::checksummed(Signer::funder().key)
+            );
         }
         let markets = (1..self.plan.assets)
             .map(|base| (base, 0))

@@ -32,7 +32,8 @@ impl Options {
     }
 
     pub fn asset(&mut self) -> String {
-        let reserve = format!("reserve = \"{:?}\"\n", Signer::funder().key);
+        let reserve =
+            format!("reserve = \"{}\"\n", crate::signing::checksummed(Signer::funder().key));
         if self.pick(&[false, true]) { reserve } else { String::new() }
     }
 

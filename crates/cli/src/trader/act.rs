@@ -205,7 +205,7 @@ impl Acting {
 #[derive(Args)]
 struct BrokerFee {
     /// Pay a broker's fee to this account
-    #[arg(long, value_name = "ACCOUNT", requires = "fee_ppm")]
+    #[arg(long, value_name = "ACCOUNT", requires = "fee_ppm", value_parser = Account::payee)]
     fee_to: Option<Account>,
     /// The fee, in millionths of what each trade costs
     #[arg(long, value_name = "PPM", requires = "fee_to", value_parser = clap::value_parser!(u32).range(..=i64::from(limits::MAX_FEE_PPM)))]
@@ -742,7 +742,8 @@ pub struct Transfer {
     asset: String,
     /// Such as 1250.50
     amount: String,
-    /// The receiving account: 64 hex digits. A transfer cannot be undone
+    /// The receiving account: 64 hex digits, with their capitals. A transfer cannot be undone
+    #[arg(value_parser = Account::payee)]
     to: Account,
     /// Text for the payee's history, such as a bank's reference, of up to 64 bytes
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
@@ -767,7 +768,6 @@ impl Transfer {
             "{} is the reserve itself, and no customer's account",
             self.to
         );
-        ensure!(self.to.is_usable(), "nobody can sign for the account {}", self.to);
         let action = Action::Transfer { to: self.to, amount: asset.scale().parse(&self.amount)? };
         self.acting
             .act(&client, action, Options { memo: self.memo, ..Options::in_group(group) })

@@ -18,7 +18,13 @@ pub enum Key {
     /// Make a key file that only you can read. Whoever has it controls the account
     New(KeyFile),
     /// Print the key's account
-    Show(KeyFile),
+    Show {
+        #[command(flatten)]
+        file: KeyFile,
+        /// Print this account with its checksum instead. It cannot tell whether that was mistyped
+        #[arg(long, value_name = "ACCOUNT")]
+        account: Option<PublicKey>,
+    },
     /// Let another key read your account, and place and cancel for you
     ///
     /// By default it cannot transfer, withdraw, name offers or pay a fee. Whoever has it can still
@@ -89,9 +95,10 @@ pub struct TradingKey {
 
 impl Key {
     pub async fn run(self) -> Result<()> {
-        let (key, json) = match self {
-            Key::New(file) => (keyfile::create(&file.key)?, file.json),
-            Key::Show(file) => (keyfile::load(&file.key)?, file.json),
+        let (account, json) = match self {
+            Key::New(file) => (keyfile::create(&file.key)?.public(), file.json),
+            Key::Show { file, account: Some(account) } => (account, file.json),
+            Key::Show { file, account: None } => (keyfile::load(&file.key)?.public(), file.json),
             Key::CloseReserve(args) => return args.run().await,
             Key::List(args) => return args.keys().await,
             Key::Grant { key, view_only: false, rights } => {
@@ -100,8 +107,8 @@ impl Key {
             Key::Grant { key, view_only: true, .. } => return key.run(Change::View).await,
             Key::Revoke(key) => return key.run(Change::Revoke).await,
         };
-        let shown = key.public().checksummed();
-        Report::new(&shown, json!({ "account": key.public(), "checksummed": shown })).print(json)
+        let shown = account.to_string();
+        Report::new(&shown, json!({ "account": shown, "checksummed": shown })).print(json)
     }
 }
 

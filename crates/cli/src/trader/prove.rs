@@ -163,7 +163,7 @@ fn verdict(finding: &Finding) -> &'static str {
 pub fn finding(genesis: &Genesis, finding: &Finding) -> Report {
     let (mut names, order) = (Names::new(genesis), finding.question.order.to_string());
     let owner = match finding.owner {
-        Some(owner) => format!("  of the account {}", owner.checksummed()),
+        Some(owner) => format!("  of the account {owner}"),
         None => "  of an account that is not shown; its custodians certify its limit".to_owned(),
     };
     let mut report = show::verified(genesis)
@@ -172,8 +172,7 @@ pub fn finding(genesis: &Genesis, finding: &Finding) -> Report {
         .with("order", Report::new(format!("order {order}"), order.into()))
         .with("account", Report::new(owner, json!(finding.owner)));
     if let Detail::Limit(signed) = &finding.detail {
-        let key =
-            Report::new(format!("  signed by {}", signed.key.checksummed()), json!(signed.key));
+        let key = Report::new(format!("  signed by {}", signed.key), json!(signed.key));
         let limits = signed.limits().map(|signed| limit(&mut names, "  for", signed));
         report = report.with("signed_by", key).with("limits", Report::list(limits));
         if let Some(time) = expiry(finding) {

@@ -18,7 +18,7 @@ pub struct RightsOptions {
     #[arg(long)]
     may_name_offers: bool,
     /// Let its orders pay a broker's fee to this account
-    #[arg(long, value_name = "ACCOUNT", requires = "fee_ppm")]
+    #[arg(long, value_name = "ACCOUNT", requires = "fee_ppm", value_parser = Account::payee)]
     fee_to: Option<Account>,
     /// The largest such fee, in millionths of what each trade costs
     #[arg(long, value_name = "PPM", requires = "fee_to", value_parser = clap::value_parser!(u32).range(..=i64::from(limits::MAX_FEE_PPM)))]
@@ -98,7 +98,7 @@ pub fn rows(
     let (scale, now) = (asset.scale(), grants.proof.header().time);
     let row = |key: &PublicKey, may, used: Option<String>, end: Option<String>| {
         let [used, end] = [used, end].map(Option::unwrap_or_default);
-        [asset.symbol.clone(), key.checksummed(), may, used, end]
+        [asset.symbol.clone(), key.to_string(), may, used, end]
     };
     let with_rights = grants.value.iter().map(|Grant { key, rights, transferred }| {
         let may = match (rights.have_expired(now), rights.trade) {

@@ -78,8 +78,7 @@ impl<'a> Names<'a> {
         let taker = if trade.is_taker == (side == Side::Buy) { "buyer" } else { "seller" };
         let mut text = format!(
             "trade {id}: {size} {market} at {price}, certificate verified\n  buyer  {}\n  seller {}",
-            buyer.owner.checksummed(),
-            seller.owner.checksummed()
+            buyer.owner, seller.owner
         );
         let mut json = json!({
             "id": id.to_string(), "fill": id.fill.to_string(), "market": market, "size": size,
@@ -166,11 +165,7 @@ impl<'a> Names<'a> {
                 let memo = facts.signed.as_ref().and_then(|it| it.memo.as_ref());
                 let last = memo.map(|memo| format!("\n  memo {memo}")).unwrap_or_default();
                 (
-                    format!(
-                        "{amount} {symbol}\n  from {}\n  to   {}{last}",
-                        from.checksummed(),
-                        to.checksummed()
-                    ),
+                    format!("{amount} {symbol}\n  from {}\n  to   {}{last}", from, to),
                     json!({ "asset": symbol, "amount": amount, "from": from, "to": to, "memo": memo }),
                 )
             }
@@ -231,7 +226,7 @@ impl<'a> Names<'a> {
             }
             Action::Transfer { to, amount } => {
                 let (amount, symbol) = self.amount(signed.id.group, amount);
-                format!("transfer {amount} {symbol} to {}", to.checksummed())
+                format!("transfer {amount} {symbol} to {to}")
             }
             Action::CancelAll { market } => {
                 match market.and_then(|id| self.genesis.market_name(id)) {
@@ -242,18 +237,18 @@ impl<'a> Names<'a> {
             Action::CancelAllAfter { after_ms: Some(ms) } => format!("cancel all after {ms} ms"),
             Action::CancelSessionAt { at } => format!("cancel its session's orders at {at}"),
             Action::CancelAllAfter { after_ms: None } => "disarm the switch".to_owned(),
-            Action::GrantKey { key } => format!("grant the key {}", key.checksummed()),
+            Action::GrantKey { key } => format!("grant the key {key}"),
             Action::GrantRights { key, ref rights } => {
                 let words = rights.in_words(&self.genesis[signed.id.group].scale());
                 let until = rights
                     .expires_at
                     .map(|end| format!(" until {}", harbourline_client::time_text(end)));
-                format!("let the key {} {words}{}", key.checksummed(), until.unwrap_or_default())
+                format!("let the key {} {words}{}", key, until.unwrap_or_default())
             }
             Action::GrantViewingKey { key } => {
-                format!("grant the viewing key {}", key.checksummed())
+                format!("grant the viewing key {key}")
             }
-            Action::RevokeKey { key } => format!("revoke the key {}", key.checksummed()),
+            Action::RevokeKey { key } => format!("revoke the key {key}"),
         }
     }
 
@@ -449,8 +444,7 @@ pub fn proved(genesis: &Genesis, proved: &Proved, mut unchecked: Vec<&str>) -> R
             }
             let time = time_text(facts.time);
             let time = Report::new(format!("  at {time}"), time.into());
-            let owner =
-                Report::new(format!("  account {}", facts.owner.checksummed()), json!(facts.owner));
+            let owner = Report::new(format!("  account {}", facts.owner), json!(facts.owner));
             let group = &genesis[facts.id.group].symbol;
             let group = Report::new(format!("  said by the {group} group"), json!(group));
             let head = names
@@ -497,10 +491,7 @@ pub fn statement(genesis: &Genesis, statement: &Statement) -> Report {
             time_text(closing.proof.header().time),
         ]
     });
-    let account = Report::new(
-        format!("account {}", statement.account.checksummed()),
-        json!(statement.account),
-    );
+    let account = Report::new(format!("account {}", statement.account), json!(statement.account));
     let columns = ["asset", "changes", "earlier_changes", "starts", "free", "escrowed", "as_of"];
     let fills = statement.assets.iter().flat_map(|part| statement.in_doubt(part)).copied();
     let report = verified(genesis).with("account", account);

@@ -152,7 +152,7 @@ async fn stops_of_another_program(api: &Api) {
 #[test]
 fn an_account_with_a_typo_is_refused_before_anything_is_signed() {
     let api = Api::start();
-    let right = trader_key(1).public().checksummed().to_string();
+    let right = trader_key(1).public().to_string();
     let digit = right.find(|c: char| c.is_ascii_digit()).unwrap();
     let mut wrong = right.clone();
     wrong.replace_range(digit..=digit, if &right[digit..=digit] == "1" { "2" } else { "1" });
@@ -161,6 +161,9 @@ fn an_account_with_a_typo_is_refused_before_anything_is_signed() {
         json!({ "owner": account(0), "asset": "BTC", "actions": actions })
     };
     let (status, refusal) = api.try_call(0, "/v1/prepare", Some(&pay(&wrong))).unwrap();
+    assert!(status == 400 && refusal.to_string().contains("checksum"), "{refusal}");
+    let (status, refusal) =
+        api.try_call(0, "/v1/prepare", Some(&pay(&right.to_lowercase()))).unwrap();
     assert!(status == 400 && refusal.to_string().contains("checksum"), "{refusal}");
     assert_eq!(api.try_call(0, &format!("/v1/balances?accounts={wrong}"), None).unwrap().0, 400);
     assert_eq!(api.submit(0, &api.sign(0, pay(&right)))[0]["result"]["to"], account(1));

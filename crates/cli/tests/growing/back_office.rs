@@ -6,7 +6,7 @@ use super::*;
 fn an_auditor_exports_balances_amid_trades_and_no_change_to_the_file_verifies() {
     let mut network = Network::found(17583);
     let [auditor, payee] = ["auditor", "payee"]
-        .map(|key| network.ok(&format!("key new --key {key}")).trim().to_lowercase());
+        .map(|key| network.ok(&format!("key new --key {key}")).trim().to_owned());
     for name in founders() {
         fs::remove_file(network.path(&name).join("node.toml")).unwrap();
         network.ok(&format!("member config {name} --genesis genesis.json --auditor {auditor}"));

@@ -63,7 +63,7 @@ fn two_members_that_are_rebuilt_at_new_addresses_rejoin_and_status_says_what_the
 #[test]
 fn the_auditor_outlasts_two_replacements_and_status_names_a_member_that_drops_it() {
     let mut network = Network::found_without_gap(17933);
-    let auditor = network.ok("key new --key auditor").trim().to_lowercase();
+    let auditor = network.ok("key new --key auditor").trim().to_owned();
     for name in founders() {
         fs::remove_file(network.path(&name).join("node.toml")).unwrap();
         network.ok(&format!("member config {name} --genesis genesis.json --auditor {auditor}"));

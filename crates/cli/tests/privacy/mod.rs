@@ -106,7 +106,8 @@ fn names(json: &Value, account: &str) -> bool {
     match json {
         Value::String(text) => {
             let decoded = BASE64_STANDARD.decode(text).map(hex::encode).unwrap_or_default();
-            text.to_lowercase().contains(account) || decoded.contains(account)
+            let account = account.to_lowercase();
+            text.to_lowercase().contains(&account) || decoded.contains(&account)
         }
         Value::Array(items) => items.iter().any(|item| names(item, account)),
         Value::Object(fields) => fields.values().any(|field| names(field, account)),
@@ -229,7 +230,7 @@ fn a_viewing_key_reads_and_follows_through_a_restart_until_it_is_revoked() {
     );
     network.assert_private(&format!("balances {as_viewer}"));
     network.ok(&format!("key grant {viewer} --view-only --key seller"));
-    let listed = network.ok("key list --asset BTC --key seller").to_lowercase();
+    let listed = network.ok("key list --asset BTC --key seller");
     assert!(listed.contains(&viewer) && listed.contains("view"), "{listed}");
 
     for name in founders().take(4) {

@@ -142,8 +142,10 @@ fn a_revocation_says_whether_it_found_the_key_and_the_owners_own_is_refused() {
 fn nothing_is_paid_to_an_account_that_nobody_can_sign_for() {
     let mut s = Script::new(2, 2);
     let offer = s.rest(1, sell(100, 10));
-    let off_the_curve = (2..).map(|byte| PublicKey([byte; 32])).find(|key| !key.is_usable());
-    for to in [PublicKey([0; 32]), off_the_curve.unwrap()] {
+    let off_the_curve = (2..).map(|byte| PublicKey([byte; 32])).find(|key| !key.is_on_curve());
+    // On the curve, but outside the group of prime order, so that no seed gives it.
+    let mixed = (2..).map(|byte| PublicKey([byte; 32])).find(PublicKey::is_on_curve);
+    for to in [PublicKey([0; 32]), off_the_curve.unwrap(), mixed.unwrap()] {
         let (limit, fee) = (buy(100, 1), Some(Fee { to, ppm: 10_000 }));
         for action in [
             Action::Transfer { to, amount: 1 },

@@ -65,7 +65,8 @@ impl Archive {
     ) -> Result<PathBuf> {
         let directory = self.directory.canonicalize().at(&self.directory)?;
         let was_at = |part: &Path| fs::read_link(link).is_ok_and(|target| target == part);
-        let seats = directory.join(owner);
+        let (seats, key) = (directory.join(owner), key.map(|key| key.to_plain_hex()));
+        let key = key.as_deref();
         let is_taken = key.is_some_and(|key| is_held_by_another(&seats, key));
         let beside = key.map(|key| directory.join(format!("{owner}-{key}")));
         let own = beside.filter(|it| is_taken || it.is_dir() || was_at(it)).unwrap_or(seats);
@@ -125,7 +126,7 @@ fn inherit(archive: &Path, owner: &str, own: &Path) -> Result<()> {
     files::replace(&list, [Ok(Vec::from_iter(had).join("\n"))])
 }
 
-fn is_held_by_another(part: &Path, key: PublicKey) -> bool {
+fn is_held_by_another(part: &Path, key: &str) -> bool {
     signs(part).any(|name| name != format!("{HELD_BY}{key}"))
 }
 

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 import ccxt
 
+from .._native import checksummed
 from ..errors import (
     AlreadyRan,
     BadRequest,
@@ -24,7 +25,6 @@ from ..errors import (
     Refused,
     Unavailable,
 )
-from ..keys import parse_key
 from ..network import Market, text
 from ..results import (
     BareOrder,
@@ -546,7 +546,7 @@ class Calls(Connection):
         self, code: str, amount: Any, fromAccount: str, toAccount: str, params: Params = None
     ) -> Any:
         """To any account, for good. `fromAccount` is this one, by its key or as "spot"."""
-        if fromAccount != "spot" and parse_key(fromAccount).hex() != self._signer.account:
+        if fromAccount != "spot" and checksummed(fromAccount) != self._signer.account:
             raise ccxt.BadRequest("harbourline transfers only from this account")
         given = accept(params, "clientId", "firstTried", "memo")
         if code.upper() not in (it.symbol.upper() for it in self._network.assets):

@@ -10,9 +10,10 @@ from typing import Any, TypeVar
 
 import ccxt
 
+from .._native import seed_in
 from ..client import Client, turn
 from ..errors import BadRequest, HarbourlineError, OrderNotFound, Unavailable
-from ..keys import Key, parse_key
+from ..keys import Key
 from ..network import Market, Network
 from . import freqtrade
 from .settings import Settings
@@ -52,7 +53,7 @@ class Connection:
         exchange._network = self._network
         # Whether the groups have listed their markets, and whether they have been asked to.
         self.knows_markets = self._has_looked = False
-        self._key = Key(parse_key(who.secret, "secret")) if who.secret else Key.generate()
+        self._key = Key(seed_in(who.secret, "secret")) if who.secret else Key.generate()
         self._client = Client(self._network, settings.brokers, self._key, account=who.account)
         self._exchange, self._show = exchange, Structures(exchange)
         self._under_way, self._idle, self._next_turn = 0, asyncio.Event(), 0.0
@@ -78,7 +79,8 @@ class Connection:
     def _apply(self, settings: Settings) -> None:
         if settings.wants_sandbox and not self._network.is_test:
             raise ccxt.NotSupported("harbourline has no sandbox but a test network's genesis file")
-        if {name.lower() for name in settings.names} - {self._key.public, self._client.account}:
+        own = {self._key.public.lower(), self._client.account.lower()}
+        if {name.lower() for name in settings.names} - own:
             raise ccxt.AuthenticationError(
                 "harbourline needs no apiKey or walletAddress, and this one is not its account's"
             )

@@ -18,7 +18,8 @@ class Unanswered:
     def __init__(self, network: str, account: str, key: str) -> None:
         state = Path(os.environ.get("XDG_STATE_HOME", ""))
         state = state if state.is_absolute() else Path.home() / ".local/state"
-        self._folder, self._whose = state / "harbourline/edits", (network, account, key)
+        self._folder = state / "harbourline/edits"
+        self._whose = (network, account.lower(), key.lower())
 
     def _file(self, name: tuple[int, str]) -> Path:
         return self._folder / hashlib.sha256(ascii((self._whose, name)).encode()).hexdigest()
