@@ -133,10 +133,16 @@ impl Accounts {
         }));
     }
 
-    /// Whether the key is the owner's or one that it has granted. No stranger's request changes an account.
+    /// Whether the key is the owner's or one of its trading keys. Any other's request is a stranger's,
+    /// whomever it names, and changes no account.
     pub(super) fn has_signed(&self, request: &Request) -> bool {
         let key = request.signing_key();
         key == request.owner
-            || self.settings_of(&request.owner).is_some_and(|it| it.has_granted(&key))
+            || self.settings_of(&request.owner).is_some_and(|it| it.trading_key(&key).is_some())
+    }
+
+    /// Whether it is from somebody with funds here, and so more than anyone can send for nothing (K9).
+    pub fn is_paid_for(&self, request: &Request) -> bool {
+        self.has_signed(request) && self.has_funds(&request.owner)
     }
 }

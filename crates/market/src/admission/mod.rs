@@ -236,6 +236,11 @@ impl Exchange {
             && !is_renewal()
     }
 
+    /// Whether an account with funds, or one of its trading keys, has signed `request`.
+    pub fn is_paid_for(&self, request: &Request) -> bool {
+        self.accounts.is_paid_for(request)
+    }
+
     /// Lets history drop the records of `request`, which start at `first`, if they answer all of
     /// it and change nothing.
     fn pass_if_idle(&self, request: &Request, first: usize, out: &mut Output) {
@@ -255,7 +260,7 @@ impl Exchange {
         };
         if records.iter().all(changes_nothing)
             && records.iter().any(|record| !matches!(record, Record::Skipped { .. }))
-            && !self.accounts.has_funds(&request.owner)
+            && !self.is_paid_for(request)
             && records.iter().filter_map(Record::subject).eq(request.identified().map(|it| it.0))
         {
             self.let_pass(first, request.admit_by, out);

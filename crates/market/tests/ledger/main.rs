@@ -54,6 +54,7 @@ mod sieges;
 mod signers;
 mod signing;
 mod stops;
+mod strangers;
 mod sweeps;
 mod switches;
 mod tape;

@@ -4,7 +4,7 @@
 use crate::admission::quota::{Usage, weight};
 use crate::outbox::Asker;
 use harbourline_replica::Kind;
-use harbourline_types::{Account, Class, Input, Micros, Millis};
+use harbourline_types::{Class, Input, Micros, Millis, Request};
 
 /// The least pressure, in percent, at which anything is turned away.
 const FIRST_TO_GIVE_WAY: u64 = 25;
@@ -98,7 +98,7 @@ impl Overload {
         now: Micros,
         (from, input): (Asker, &Input),
         percent: u64,
-        has_funds: impl Fn(&Account) -> bool,
+        is_paid_for: impl Fn(&Request) -> bool,
     ) -> bool {
         let used = self.usage.add(now, from, weight(input));
         if percent < FIRST_TO_GIVE_WAY {
@@ -106,7 +106,7 @@ impl Overload {
         }
         let heavy = used > 2 * self.usage.mean();
         let is_paid_for = input.is_sealed()
-            || matches!(input, Input::Request { request, .. } if has_funds(&request.request.owner));
+            || matches!(input, Input::Request { request, .. } if is_paid_for(&request.request));
         let limit = match (is_paid_for, input.class().is_protective(), heavy) {
             (false, ..) if heavy || 2 * used > self.usage.total() => FIRST_TO_GIVE_WAY,
             (false, ..) | (true, false, true) => 100,
@@ -122,7 +122,7 @@ impl Overload {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use harbourline_types::{Action, ActionId, GroupId, PeerId, Request, fixture};
+    use harbourline_types::{Action, ActionId, GroupId, PeerId, fixture};
 
     fn request(action: Action) -> Input {
         let key = fixture::trader_key(0);
