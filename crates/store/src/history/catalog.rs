@@ -189,12 +189,8 @@ impl Catalog {
 
     /// The closed files from the newest down, each with the bytes that count against a retention.
     fn counted(&self) -> impl Iterator<Item = (&ClosedFile, u64)> {
-        let mut spare = super::unthinned::MOST_BYTES;
-        self.closed.values().rev().map(move |file| {
-            let is_unthinned = self.unthinned.contains_key(&file.heights.start);
-            let spared = if is_unthinned { spare.min(file.bytes) } else { 0 };
-            spare -= spared;
-            (file, file.bytes - spared)
+        self.closed.values().rev().map(|file| {
+            (file, if self.unthinned.contains_key(&file.heights.start) { 0 } else { file.bytes })
         })
     }
 
@@ -386,4 +382,15 @@ impl Shared {
         let is_calm = |it: &mut Catalog| it.suspects.is_empty() && !it.stopping && is_idle(it);
         drop(self.0.1.wait_timeout_while(self.lock(), time, is_calm));
     }
+}
+
+#[test]
+fn no_size_of_flood_that_waits_to_be_thinned_counts_against_a_retention() {
+    let mut catalog = Catalog::default();
+    catalog.insert(ClosedFile::beside("history/any".as_ref(), 1..2, 1 << 20));
+    for first in 2..100 {
+        catalog.insert(ClosedFile::beside("history/any".as_ref(), first..first + 1, 64 << 20));
+        catalog.note_unthinned((first, 1_000));
+    }
+    assert!(catalog.expire(4 << 20, 1 << 19).is_empty() && catalog.straddler.is_none());
 }

@@ -33,8 +33,8 @@ use block::{BLOCK, Block};
 use bytes::Bytes;
 use catalog::{Catalog, ClosedFile, Shared};
 use harbourline_types::{
-    Height, Thinned,
-    io::{Holdings, Pack},
+    Height, Millis, Thinned,
+    io::{Holdings, Method, Pack},
 };
 use open_file::OpenFile;
 use rewriting::Aim;
@@ -77,6 +77,7 @@ struct Mended {
     bytes: u64,
     /// The size at which it makes a file. That is less where the retention ends.
     limit: u64,
+    surplus: rewriting::Surplus,
 }
 
 /// The files in `directory`, and then those in its archive.
@@ -223,6 +224,10 @@ impl History {
             }
             (end, self.mended.bytes) =
                 (end - u64::from(pack.count), self.mended.bytes + pack.bytes());
+            // Only a liar packs a flood tightly, and only a retention makes that worth the unpacking.
+            if pack.method == Method::Quick || self.retention.is_some() {
+                self.mended.surplus.add_pack(&pack);
+            }
             self.mended.blocks.push(Block::of(end, pack));
             if self.mended.bytes >= self.mended.limit {
                 self.write_mended()?;
@@ -312,9 +317,7 @@ impl History {
         let time = self.catalog.lock().time;
         let due = closed.as_ref().and_then(|file| surplus.due(file, time));
         let to_thin = due.filter(|(aim, ..)| *aim == Aim::Thin).map(|(_, due, first)| (first, due));
-        if let Some(Err(error)) = to_thin.map(|file| unthinned::note(&self.directory, file)) {
-            tracing::warn!(%error, "could not note that a file is to be thinned");
-        }
+        to_thin.into_iter().for_each(|file| self.note_unthinned(file));
         self.catalog.announce(|catalog| {
             to_thin.into_iter().for_each(|file| catalog.note_unthinned(file));
             catalog.to_rewrite.extend(due);
@@ -323,22 +326,34 @@ impl History {
         Ok(())
     }
 
+    fn note_unthinned(&self, file: (Height, Millis)) {
+        if let Err(error) = unthinned::note(&self.directory, file) {
+            tracing::warn!(%error, "could not note that a file is to be thinned");
+        }
+    }
+
     fn write_mended(&mut self) -> Result<()> {
-        let blocks = std::mem::take(&mut self.mended).blocks;
+        let Mended { blocks, bytes, surplus, .. } = std::mem::take(&mut self.mended);
         let Some((top, lowest)) = blocks.first().zip(blocks.last()) else { return Ok(()) };
         let (heights, draft) = (lowest.0.first..top.0.next_height(), self.directory.join("mended"));
         self.restore_directory()?;
+        let to_thin = surplus.is_worth_a_rewrite(bytes).then_some((heights.start, surplus.all_due));
+        to_thin.into_iter().for_each(|file| self.note_unthinned(file));
+        // Thinning packs it too.
         let is_loose = self.retention.is_some()
+            && to_thin.is_none()
             && rewriting::is_loose(&Vec::from_iter(blocks.iter().map(|it| it.0)));
         if is_loose {
             loose::note(&self.directory, heights.start)?;
         }
         let file = ClosedFile::write(&draft, heights, blocks.into_iter().rev().map(Ok))?;
-        let mut catalog = self.catalog.lock();
-        if is_loose {
-            catalog.note_fetched_loose(file.heights.start);
-        }
-        catalog.insert(file);
+        self.catalog.announce(|catalog| {
+            if is_loose {
+                catalog.note_fetched_loose(file.heights.start);
+            }
+            to_thin.into_iter().for_each(|file| catalog.note_unthinned(file));
+            catalog.insert(file);
+        });
         Ok(())
     }
 

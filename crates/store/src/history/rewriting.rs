@@ -58,6 +58,15 @@ impl Surplus {
         }
     }
 
+    /// Adds what another member has yet to drop from these commits.
+    pub fn add_pack(&mut self, pack: &Pack) {
+        for commit in harbourline_pack::unpack(pack).unwrap_or_default() {
+            let Thinned { commit: thinner, later, .. } = Thinned::new(commit.clone(), 0);
+            self.add((commit.len() - thinner.len(), 0));
+            self.add(later);
+        }
+    }
+
     pub fn is_worth_a_rewrite(&self, file_bytes: u64) -> bool {
         self.bytes >= LEAST_BYTES.max(file_bytes / LEAST_SHARE)
     }

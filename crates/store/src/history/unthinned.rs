@@ -9,8 +9,6 @@ use harbourline_types::{Height, Millis};
 use std::path::Path;
 
 const EXTENSION: &str = "unthinned";
-/// So many bytes of them do not count. A flood that outruns the thinning must not fill the disk.
-pub const MOST_BYTES: u64 = 1 << 30;
 
 pub fn list(directory: &Path) -> Result<impl Iterator<Item = (Height, Millis)>> {
     let names = files::names(directory, EXTENSION)?.into_iter();

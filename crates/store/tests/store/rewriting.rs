@@ -98,6 +98,25 @@ fn requests_that_history_is_about_to_drop_push_nothing_out_of_the_retention() {
     assert_eq!(HistoryReader::open(directory.path()).unwrap().count(), 101);
 }
 
+#[test]
+fn a_fetched_flood_neither_ends_the_fetching_nor_outlasts_its_time() {
+    let (directory, retention) = (tempdir().unwrap(), 4 << 20);
+    let mut history = History::open(directory.path(), Some(retention)).unwrap();
+    for height in (1..=100).rev() {
+        let pack = harbourline_pack::quickly(&[bulky(height, 0, height > 3)]);
+        assert!(history.mend(height, vec![pack]).unwrap(), "it wants nothing below {height}");
+    }
+    history.close().unwrap();
+    assert!(size(&directory.path().join("history")) > 2 * retention);
+
+    let usual = Options::new(directory.path().into(), Digest::ZERO, PeerId(0));
+    let mut disk = open_with(&Options { history_retention: Some(retention), ..usual }).unwrap().0;
+    disk.store.submit(DiskOp::AppendHistory { height: 101, commit: bulky(101, 1_000, false) });
+    await_that(|| size(&directory.path().join("history")) < retention);
+    disk.store.close();
+    assert_eq!(HistoryReader::open(directory.path()).unwrap().count(), 101);
+}
+
 /// See journal/bugs/passing-requests-flush-a-retention.md.
 #[test]
 #[should_panic(expected = "older history is gone")]
