@@ -495,7 +495,7 @@ impl Replay {
         listed: &[harbourline_types::Finished],
     ) -> Check {
         let actions = &mut self.actions;
-        let Signed { action, stamp, date, .. } = actions.run(id, &owner, self.time)?;
+        let Signed { action, stamp, date, delegate, .. } = actions.run(id, &owner, self.time)?;
         match action {
             Action::GrantKey { key } => actions.grant(owner, key, Rights::default()),
             Action::GrantRights { key, rights } => actions.grant(owner, key, *rights),
@@ -505,7 +505,7 @@ impl Replay {
             }
             Action::CancelAllAfter { after_ms } => self.switch_set(owner, after_ms, date)?,
             Action::CancelSessionAt { at } => {
-                self.session_switch_set(owner, stamp.unwrap_or_default(), at)
+                self.session_switch_set(owner, (stamp.unwrap_or_default(), delegate), at)
             }
             Action::CancelAll { .. } => self.stops.acknowledge(&owner, id, listed)?,
             _ => return Err(fault!(TrueRecords, "{id} is acknowledged, but was not carried out")),

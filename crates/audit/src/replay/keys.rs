@@ -31,6 +31,11 @@ impl Keys {
         self.0.get(&(owner, key))?.rights
     }
 
+    /// Zero if it never was.
+    pub fn revoked_at(&self, owner: Account, key: PublicKey) -> Height {
+        self.0.get(&(owner, key)).map_or(0, |it| it.revoked_at)
+    }
+
     pub fn grant(&mut self, owner: Account, key: PublicKey, rights: Rights) {
         self.0.entry((owner, key)).or_default().rights = Some(rights);
     }

@@ -8,7 +8,7 @@ use crate::{
 };
 use harbourline_types::limits::MAX_FINISHED;
 use harbourline_types::{
-    Account, Action, ActionId, FillId, Finished, Form, MarketId, Millis, Stamp,
+    Account, Action, ActionId, FillId, Finished, Form, MarketId, Millis, PublicKey, Rules, Stamp,
 };
 
 /// After so many later stops of its market, a ledger may know only a stop's height and not its session.
@@ -35,6 +35,8 @@ struct Stop {
     awaited: Option<ActionId>,
     acknowledged: bool,
     stamp: Option<Stamp>,
+    /// The granted key that signed it, under rules by which its number bars nothing once that is revoked.
+    delegate: Option<PublicKey>,
     /// The number of the last order that was escrowed before it.
     through: u64,
     height: u64,
@@ -191,7 +193,9 @@ impl Replay {
             Some(own) if own.session == signed.session => {
                 let is_known = stop.successors < SESSIONS
                     || self.rules.has(Rule::CitedHeights) && seen < stop.height;
-                is_kept(stop) && is_known && precedes(signed, own)
+                let is_revoked = |key| self.actions.keys.rights(order.owner, key).is_none();
+                let is_void = seen >= stop.height && stop.delegate.is_some_and(is_revoked);
+                is_kept(stop) && is_known && precedes(signed, own) && !is_void
             }
             _ if !self.rules.has(Rule::CitedHeights) => signed.time < stop.time,
             _ => (is_kept(stop) || form == Form::Fifth) && seen < stop.height,
@@ -218,13 +222,15 @@ impl Replay {
         let seen = signed.map(|it| if it.seen < height { it.seen } else { 0 });
         let seen = seen.filter(|_| self.rules.has(Rule::CitedHeights));
         let earlier = signed.map(|it| it.earlier.clone()).unwrap_or_default();
+        let delegate = signed.and_then(|it| it.delegate).filter(|_| self.rules >= Rules(8));
         let stops = self.stops.0.entry(owner).or_default();
         let says_as_much =
             |stop: &Stop| by.is_none() && (market.is_none() || market == stop.market);
         stops.retain(|stop| !says_as_much(stop) || stop.awaited.is_some() || stop.acknowledged);
         let session = |stamp: Option<Stamp>| stamp.map(|stamp| stamp.session);
         for stop in stops.iter_mut().filter(|stop| stop.market == market) {
-            stop.successors += usize::from(session(stop.stamp) != session(stamp));
+            stop.successors +=
+                usize::from((session(stop.stamp), stop.delegate) != (session(stamp), delegate));
         }
         stops.push(Stop {
             market,
@@ -232,6 +238,7 @@ impl Replay {
             awaited: by,
             acknowledged: false,
             stamp,
+            delegate,
             through,
             height,
             seen,

@@ -8,7 +8,8 @@ use crate::actions::Verdict;
 use crate::bounds::MAX_KEYS;
 use crate::context::Context;
 use harbourline_types::{
-    Account, Action, Millis, Output, Party, PublicKey, Reason, Record, Request, Rights, Withdrawal,
+    Account, Action, KeyMark, Millis, Output, Party, PublicKey, Reason, Record, Request, Rights,
+    Withdrawal,
 };
 
 impl Accounts {
@@ -144,6 +145,7 @@ impl Accounts {
             settings.revoke(key, Withdrawal { height: out.height(), time: cx.now }, is_backed);
         }
         self.settings_kept -= u32::from(was_granted);
+        self.let_sessions_lapse(account, key, cx.now);
         self.note_change(
             cx,
             account,
@@ -165,7 +167,8 @@ impl Accounts {
         if due.is_none() {
             cx.citations.check_lasting(signed.seen)?;
         }
-        let new = SwitchSet { by: signed.serial, height: out.height(), after_ms };
+        let signer = KeyMark::of_signer(&request.owner, request.signer);
+        let new = SwitchSet { by: signed.serial, signer, height: out.height(), after_ms };
         if !self.settings_mut(account).order_switch(signed.seen, new) {
             return Err(Reason::Superseded);
         }

@@ -106,18 +106,18 @@ impl Accounts {
         let Some(held) = settings.trading_key(&key) else {
             return Err(refusal(cx, action, settings.revoked.may_have_left_orders(&key)));
         };
-        let signed_at = request.stamp.map_or(0, |it| it.time);
-        // A cancel need cite nothing (O8), so the times in its request may stand in for a citation.
-        let precedes_revocation = seen < held.revoked_at
-            && signed_at <= held.revoked_by
+        // A cancel need cite nothing (O8), unless it could have run before the revocation.
+        let may_precede_revocation = seen < held.revoked_at
             && request.admit_by <= held.revoked_by + cx.genesis.timings.admit_window_ms;
         // As in O9, the stamp chooses only the reason. A signer that trusts its time may sign again.
+        let claims_to_follow =
+            request.group == cx.group && request.stamp.is_some_and(|it| it.time > held.revoked_by);
         let lacks_only_a_citation = || {
-            (request.group, signed_at > held.revoked_by) == (cx.group, true)
-                && self.authorise_key(cx, signer, held.revoked_at, action) != verdict
+            claims_to_follow && self.authorise_key(cx, signer, held.revoked_at, action) != verdict
         };
         match verdict {
-            Ok(()) if precedes_revocation => Err(refusal(cx, action, true)),
+            Ok(()) if may_precede_revocation && claims_to_follow => Err(Reason::StaleCitation),
+            Ok(()) if may_precede_revocation => Err(refusal(cx, action, true)),
             Err(Reason::NotAuthorised) if lacks_only_a_citation() => Err(Reason::StaleCitation),
             Err(Reason::NotAuthorised) => Err(refusal(cx, action, true)),
             _ => verdict,

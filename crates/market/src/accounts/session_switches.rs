@@ -37,6 +37,17 @@ impl Accounts {
         })
     }
 
+    /// Makes the switches that a revoked key has set due. It could renew none, and it may have set
+    /// them in another key's session, whose later orders they would end.
+    pub fn let_sessions_lapse(&mut self, account: AccountNo, revoked: &PublicKey, now: Millis) {
+        self.change_session_switches(account, |all| {
+            all.iter_mut()
+                .filter(|it| it.signer == *revoked)
+                .for_each(|it| it.due = it.due.min(now));
+            all.sort_by_key(|it| it.due);
+        })
+    }
+
     pub fn next_session_switch(&self) -> Option<Millis> {
         self.session_switches.first().map(|(due, _)| *due)
     }

@@ -5,7 +5,7 @@ use crate::accounts::rights::TradingKey;
 use crate::accounts::session_switches::SessionSwitch;
 use crate::accounts::spending::Spending;
 use crate::accounts::stops::{Serial, Signing};
-use harbourline_types::{Height, Millis, PublicKey};
+use harbourline_types::{Height, KeyMark, Millis, PublicKey};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -82,6 +82,7 @@ impl Viewer {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct SwitchSet {
     pub by: Serial,
+    pub signer: KeyMark,
     pub height: Height,
     pub after_ms: Option<Millis>,
 }
@@ -145,6 +146,11 @@ impl Settings {
         self.keys.iter().find(|it| it.key == *key)
     }
 
+    /// Whether a key that has acted for the account may do so no longer.
+    pub fn has_revoked(&self, signer: KeyMark) -> bool {
+        signer != KeyMark::OWNER && self.keys.iter().all(|it| KeyMark::of(&it.key) != signer)
+    }
+
     pub fn viewer(&self, key: &PublicKey) -> Option<&Viewer> {
         self.viewers.iter().find(|it| it.key == *key)
     }
@@ -165,7 +171,8 @@ impl Settings {
     pub fn order_switch(&mut self, seen: Height, new: SwitchSet) -> bool {
         let last = self.switch_set;
         let renews = self.switch.is_some() && new.after_ms == last.after_ms;
-        let in_sequence = new.by.follows(last.by);
+        // A key can sign in any session, so a revoked one's number says nothing.
+        let in_sequence = new.by.follows(last.by).filter(|_| !self.has_revoked(last.signer));
         let to_cite = if in_sequence.is_some() { self.unseen_setting } else { last.height };
         let holds = in_sequence != Some(false) && (seen >= to_cite || renews);
         if holds {

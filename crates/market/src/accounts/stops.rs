@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::tables::{Expiring, keyed};
 pub use harbourline_types::Serial;
 use harbourline_types::{
-    Account, Action, GroupId, Height, MarketId, Millis, PublicKey, Reason, Request,
+    Account, Action, GroupId, Height, KeyMark, MarketId, Millis, PublicKey, Reason, Request,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,15 +43,24 @@ impl Signing {
 struct Stop {
     market: Option<MarketId>,
     by: Serial,
+    signer: KeyMark,
     height: Height,
     time: Millis,
 }
 
 impl Stop {
-    /// A session that numbers its requests from the start again is barred only for a time.
-    fn precedes(&self, cx: &Context, signed: Signing) -> bool {
+    /// A session that numbers its requests from the start again is barred only for a time. A key
+    /// can sign in any session, so once it `is_revoked` its numbers bar nothing.
+    fn precedes(
+        &self,
+        cx: &Context,
+        signed: Signing,
+        is_revoked: impl Fn(KeyMark) -> bool,
+    ) -> bool {
         signed.follows(self.by, self.height)
-            || signed.seen >= self.height && self.time.saturating_add(cx.citation_life()) <= cx.now
+            || signed.seen >= self.height
+                && (self.time.saturating_add(cx.citation_life()) <= cx.now
+                    || is_revoked(self.signer))
     }
 }
 
@@ -75,34 +84,26 @@ impl Stops {
         height: Height,
         owner: Account,
         market: Option<MarketId>,
-        by: Serial,
+        (by, signer): (Serial, KeyMark),
     ) {
         let mut stops = self.0.search(&owner).map_or(Vec::new(), |known| known.stops.clone());
         let is_alike = |old: &Stop| old.market == market;
-        let is_own = |old: &Stop| is_alike(old) && (old.by == by || old.by.follows(by).is_some());
+        let is_own = |old: &Stop| {
+            is_alike(old) && old.signer == signer && (old.by == by || old.by.follows(by).is_some())
+        };
         let is_full = stops.iter().filter(|old| is_alike(old)).count() >= SESSIONS;
         let oldest = stops.iter().position(is_alike).filter(|_| is_full);
-        let replaced = stops.iter().position(is_own).or(oldest).map(|at| stops.remove(at).by);
-        stops.push(Stop { market, by: by.or_later(replaced.unwrap_or(by)), height, time: cx.now });
+        let own = stops.iter().position(is_own);
+        let by = own.map_or(by, |at| by.or_later(stops[at].by));
+        own.or(oldest).map(|at| stops.remove(at));
+        stops.push(Stop { market, by, signer, height, time: cx.now });
         self.0.put(cx.citations.uptime(), Stopped { owner, stops });
     }
 
     /// Whether a grant may have been signed before a revocation that is remembered here.
     fn bars_grant(&self, cx: &Context, owner: &Account, grant: Signing) -> bool {
         let mut stops = self.0.search(owner).into_iter().flat_map(|known| &known.stops);
-        stops.any(|stop| stop.market == Some(KEYS) && !stop.precedes(cx, grant))
-    }
-
-    /// Whether an order in the markets that `is_in` picks may have been signed before a stop.
-    fn bars(
-        &self,
-        cx: &Context,
-        owner: &Account,
-        order: Signing,
-        is_in: impl Fn(MarketId) -> bool,
-    ) -> bool {
-        let mut stops = self.0.search(owner).into_iter().flat_map(|known| &known.stops);
-        stops.any(|stop| stop.market.is_none_or(&is_in) && !stop.precedes(cx, order))
+        stops.any(|stop| stop.market == Some(KEYS) && !stop.precedes(cx, grant, |_| false))
     }
 }
 
@@ -113,7 +114,7 @@ impl Accounts {
         height: Height,
         owner: Account,
         market: Option<MarketId>,
-        by: Serial,
+        by: (Serial, KeyMark),
     ) {
         self.stops.add(cx, height, owner, market, by);
     }
@@ -126,7 +127,7 @@ impl Accounts {
         owner: Account,
         by: Serial,
     ) {
-        self.note_stop(cx, height, owner, Some(KEYS), by);
+        self.note_stop(cx, height, owner, Some(KEYS), (by, KeyMark::OWNER));
         cx.citations.note_unkept_revocation(height);
     }
 
@@ -147,7 +148,12 @@ impl Accounts {
         signed: Signing,
     ) -> Verdict {
         let is_in = |market| order.limits().any(|limit| limit.market == market);
-        if self.stops.bars(cx, owner, signed, is_in) { Err(Reason::Stopped) } else { Ok(()) }
+        let is_revoked = |key| self.settings_of(owner).is_some_and(|it| it.has_revoked(key));
+        let bars =
+            |stop: &Stop| stop.market.is_none_or(is_in) && !stop.precedes(cx, signed, is_revoked);
+        let is_barred =
+            self.stops.0.search(owner).is_some_and(|known| known.stops.iter().any(bars));
+        if is_barred { Err(Reason::Stopped) } else { Ok(()) }
     }
 
     /// Refuses a grant of `key` that may have been signed before its revocation.

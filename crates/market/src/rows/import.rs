@@ -199,6 +199,7 @@ impl Exchange {
             sweeps: row.takers,
             has_listed,
             signed: Signing { serial: row.session.into(), seen: row.seen },
+            signer: Default::default(),
             earlier: keys(&row.earlier),
             finished: row.finished.iter().map(|it| ((it.fill, it.order), it.lots)).collect(),
         };

@@ -16,7 +16,7 @@ use crate::trading::errands::Purpose;
 use harbourline_types::book::{Entry, Stop};
 use harbourline_types::limits::MAX_FINISHED;
 use harbourline_types::{
-    Account, Action, ActionId, FillId, MarketId, Output, Party, Reason, Record, Request,
+    Account, Action, ActionId, FillId, KeyMark, MarketId, Output, Party, Reason, Record, Request,
     SignedRequest,
 };
 use std::collections::BTreeSet;
@@ -43,9 +43,16 @@ impl Exchange {
         let mut earlier: Vec<Key> =
             before.filter(|(_, it)| it.1.is_order()).map(|it| it.0.into()).collect();
         earlier.sort_unstable();
+        let signer = KeyMark::of_signer(&party.owner, signed.request.signer);
         let signed = Signing::of(&signed.request, self.cx.group, out.height());
-        let purge =
-            Purge { id: Some(party.order), market, signed, earlier, ..Purge::of_switch(out) };
+        let purge = Purge {
+            id: Some(party.order),
+            market,
+            signed,
+            signer,
+            earlier,
+            ..Purge::of_switch(out)
+        };
         match account.filter(|account| self.must_defer_stop(*account)) {
             Some(account) => {
                 self.purges.defer(account, purge);
@@ -78,12 +85,12 @@ impl Exchange {
 
     /// Bars the owner's earlier orders that have yet to be escrowed.
     pub(crate) fn stop(&mut self, owner: Account, purge: &mut Purge, out: &mut Output) {
-        let Purge { id: by, market, signed, .. } = *purge;
+        let Purge { id: by, market, signed, signer, .. } = *purge;
         let account = self.accounts.find(&owner);
         let under_way = account.map(|it| self.fills_under_way(it, purge)).unwrap_or_default();
         purge.has_listed = !under_way.is_empty();
         out.push(Record::Stopped { owner, market, by, under_way });
-        self.accounts.note_stop(&self.cx, out.height(), owner, market, signed.serial);
+        self.accounts.note_stop(&self.cx, out.height(), owner, market, (signed.serial, signer));
         let is_meant = |id: ActionId, request: &Request, action: &Action| {
             let is_later = Serial::of(request.stamp).follows(signed.serial) == Some(true);
             action.limits().any(|limit| market.is_none_or(|market| market == limit.market))

@@ -27,6 +27,8 @@ pub struct Purge {
     pub sweeps: u32,
     /// When the cancel-all was signed.
     pub signed: Signing,
+    /// By which key, which matters only until it has begun.
+    pub signer: harbourline_types::KeyMark,
     /// The orders before it in its own request, which share its serial. They are sorted.
     pub earlier: Vec<Key>,
     /// Whether its record has listed fills that were under way.
@@ -82,6 +84,7 @@ impl Purge {
             // Until they are counted.
             sweeps: 1,
             signed: Signing::default(),
+            signer: Default::default(),
             earlier: Vec::new(),
             has_listed: false,
             finished: BTreeMap::new(),

@@ -257,12 +257,31 @@ fn a_new_grant_revives_nothing_that_waited_in_the_ledger_and_bars_no_later_cance
     by_owner(&mut s, vec![Action::RevokeKey { key }, granting]);
     let held_up = s.submit(KEY, &cancel);
     assert_eq!(s.outcome(held_up), Err(Reason::NotAuthorised));
+    // One that cites nothing may be from before the revocation, whatever its stamp says.
+    s.run_for(10);
     let later = s.request(OWNER, QUOTE, vec![Action::Cancel { order: other }]);
-    s.submit(KEY, &Request { signer: Some(key), seen: Seen::default(), ..later });
+    let uncited = s.submit(KEY, &Request { signer: Some(key), seen: Seen::default(), ..later });
+    assert_eq!(s.outcome(uncited), Err(Reason::StaleCitation));
+    let later = s.request(OWNER, QUOTE, vec![Action::Cancel { order: other }]);
+    s.submit(KEY, &Request { signer: Some(key), ..later });
     s.finish();
     assert_eq!(s.outcome(waiting.id_at(1)), Err(Reason::NotAuthorised));
     // The edit was in its book by then, and nothing withdraws that (D10).
     assert_eq!((s.closed(other).is_some(), s.holds(OWNER, QUOTE)), (true, (-2, 2)));
+}
+
+#[test]
+fn a_cancel_need_cite_no_revocation_that_is_older_than_the_admit_window() {
+    let (mut s, key) = (with_issuer(2), account(KEY));
+    let order = s.rest(OWNER, buy(1, 1));
+    by_owner(&mut s, vec![Action::GrantKey { key }, Action::RevokeKey { key }]);
+    by_owner(&mut s, vec![Action::GrantKey { key }]);
+    let window = s.genesis.timings.admit_window_ms;
+    wait(&mut s, window);
+    let cancel = s.request(OWNER, QUOTE, vec![Action::Cancel { order }]);
+    s.submit(KEY, &Request { signer: Some(key), seen: Seen::default(), ..cancel });
+    s.finish();
+    assert!(s.closed(order).is_some());
 }
 
 #[test]
@@ -498,9 +517,57 @@ fn a_revocation_that_came_before_a_keys_first_grant_bars_its_earlier_cancel_too(
 }
 
 #[test]
-#[should_panic(expected = "a cancel from a fast clock ran after its key's revocation")]
-fn known_issue_a_new_grant_revives_a_cancel_from_a_fast_clock() {
-    assert!(!cancel_outlasts_a_revocation(true, 0));
-    let has_run = cancel_outlasts_a_revocation(true, 5_000);
-    assert!(!has_run, "a cancel from a fast clock ran after its key's revocation");
+fn a_new_grant_revives_no_cancel_from_a_fast_clock() {
+    assert_eq!([5_000, 100_000].map(|it| cancel_outlasts_a_revocation(true, it)), [false; 2]);
+}
+
+/// The owner's program is in session 1. A leaked key signs `action` there too, with a high number, and is revoked.
+fn after_a_leaked_keys(action: impl Fn(Millis) -> Action) -> Script {
+    let (mut s, key) = (with_issuer(2), account(KEY));
+    by_owner(&mut s, vec![Action::GrantKey { key }]);
+    let action = action(s.now);
+    let mut request = Request { signer: Some(key), ..s.request(OWNER, QUOTE, vec![action]) };
+    request.stamp.iter_mut().for_each(|it| it.sequence = 1 << 52);
+    let id = s.submit(KEY, &request);
+    assert_eq!(s.outcome(id), Ok(0));
+    by_owner(&mut s, vec![Action::RevokeKey { key }]);
+    s.run_for(100);
+    s
+}
+
+#[test]
+fn a_revoked_keys_stop_bars_no_order_that_has_heard_of_it() {
+    let mut s = after_a_leaked_keys(|_| Action::CancelAll { market: None });
+    let order = s.rest(OWNER, buy(1, 1));
+    assert_eq!(s.outcome(order), Ok(0));
+    // The program's own stop takes over nothing of the other's number.
+    by_owner(&mut s, vec![Action::CancelAll { market: None }]);
+    let order = s.rest(OWNER, buy(1, 1));
+    assert_eq!(s.outcome(order), Ok(0));
+    s.finish();
+}
+
+#[test]
+fn a_revoked_keys_disarming_bars_no_arming() {
+    let mut s = after_a_leaked_keys(|_| Action::CancelAllAfter { after_ms: None });
+    let arming = s.act(OWNER, QUOTE, Action::CancelAllAfter { after_ms: Some(600_000) });
+    assert_eq!(s.outcome(arming), Ok(0));
+    s.finish();
+}
+
+#[test]
+fn a_revoked_keys_session_switch_ends_no_later_order_and_bars_no_setting() {
+    let mut s = after_a_leaked_keys(|now| Action::CancelSessionAt { at: now + 5_000 });
+    let order = s.rest(OWNER, buy(1, 1));
+    s.run_for(6_000);
+    assert_eq!((s.outcome(order), s.closed(order)), (Ok(0), None));
+    s.finish();
+
+    let mut s = after_a_leaked_keys(|now| Action::CancelSessionAt { at: now + 3_600_000 });
+    let (order, at) = (s.rest(OWNER, buy(1, 1)), s.now + 1_000);
+    let setting = s.act(OWNER, QUOTE, Action::CancelSessionAt { at });
+    assert_eq!(s.outcome(setting), Ok(0));
+    s.run_for(2_000);
+    assert_eq!(s.closed(order).map(|it| it.0), Some(CloseCause::DeadMansSwitch));
+    s.finish();
 }
