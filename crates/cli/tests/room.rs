@@ -5,7 +5,9 @@
 mod calling;
 
 use calling::{Api, PATIENCE, items};
-use harbourline_client::{Client, Error, Export, Options, Start, Trader, statement};
+use harbourline_client::{
+    CheckedFile, Client, Error, Export, Form, Options, Start, Trader, statement,
+};
 use harbourline_types::{fixture::trader_key, *};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -272,14 +274,18 @@ fn exports_at_one_time_hold_a_trade_in_both_assets_or_in_neither() {
             let (before, at) = (before.unwrap(), at.unwrap());
             assert_eq!(at.balances[&buyer], i128::from(held), "the trade is in {asset}'s books");
             assert_ne!(before.balances[&buyer], i128::from(held));
-            // No trade can be taken out of a file, unless that then says that it dates none.
+            // No trade can be taken out of a file that then verifies.
             for whole in [before, at] {
                 for left_out in 0..whole.evidence.len() {
                     let mut less = whole.evidence.clone();
                     less.remove(left_out);
                     let less = Export::of(&api.genesis, whole.time, less);
-                    let less = less.filter(|it| it.is_whole(&api.genesis) && it.dates_trades);
-                    assert!(less.is_none_or(|it| it.balances == whole.balances));
+                    let Some(less) = less else { continue };
+                    let mut file = Vec::new();
+                    CheckedFile::export(less.clone()).write(&api.genesis, &mut file).unwrap();
+                    let (form, text) = Form::of(&file).unwrap();
+                    let verifies = CheckedFile::read(&api.genesis, form, text).is_ok();
+                    assert!(!verifies || less.dates_trades && less.balances == whole.balances);
                 }
             }
         }

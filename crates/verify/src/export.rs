@@ -23,8 +23,8 @@ pub struct Export {
     /// Free plus escrowed, with no zeros. One is negative if its owner had passed on the proceeds of a
     /// trade that a partner's fast clock dated later.
     pub balances: BTreeMap<Account, i128>,
-    /// Whether trades count at their own times. In a file of release 0.6 or before they count when
-    /// this group settled them, so two assets' files may hold a trade by halves.
+    /// Whether trades count at their own times. With no watermark they count when this group settled
+    /// them. Anyone can take a watermark out, so a file without one proves nothing of `time`.
     pub dates_trades: bool,
     pub evidence: Vec<Arc<Proven>>,
     /// The last commit that shows a pool of which the evidence leaves open how much was paid by then.

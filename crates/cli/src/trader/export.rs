@@ -70,8 +70,6 @@ pub fn report(genesis: &Genesis, export: &Export) -> Report {
     let total = asset.scale().format(asset.supply);
     let row = [asset.symbol.clone(), time_text(export.time), commit, accounts, total];
     let table = Report::table(["asset", "as_of", "commit", "accounts", "total"], [row].into_iter());
-    let gap =
-        "the trades that were under way at that time, as in any export by release 0.6 or before";
-    let gaps = super::show::not_shown(Vec::from_iter((!export.dates_trades).then_some(gap)));
+    let gaps = super::show::not_shown(Vec::new());
     super::show::verified(genesis).with("balances", table).with("not_shown", gaps)
 }

@@ -83,6 +83,9 @@ pub fn verify(
     let (evidence, vouchers) = (evidence?, vouchers?);
     let export = lines.first().and_then(time_in).and_then(|it| Export::of(genesis, it, evidence));
     let export = export.filter(|it| it.is_whole(genesis)).ok_or(StatementError::NotAllBalances)?;
+    if !export.dates_trades {
+        return Err(StatementError::NoWatermark);
+    }
     let mut lines = lines.iter();
     for row in rows(genesis, &export, &vouchers) {
         let line = lines.next().ok_or(StatementError::NotAllBalances)?;

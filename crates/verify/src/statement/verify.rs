@@ -35,6 +35,10 @@ pub enum StatementError {
     ExtraColumn(u64),
     #[error("its certificates do not show every balance of one asset at that time")]
     NotAllBalances,
+    #[error(
+        "cannot tell whether a trade is left out: the file has no watermark. Either that was taken out, or release 0.6 or before made the file; export that time again"
+    )]
+    NoWatermark,
 }
 
 /// Rows above the header are not checked, so there is no room there for a second table.
