@@ -210,7 +210,7 @@ fn all_who_assemble_get_one_hash_and_weak_groups_are_named() {
     assert!(report.contains("market BTC/EUR: size step 0.001, price step 10\n"), "{report}");
     assert!(report.contains("asset EUR: supply 100000.00") && report.contains("2 of the 2 groups"));
     let warnings: Vec<_> = report.lines().filter(|line| line.starts_with("warning")).collect();
-    assert!(matches!(warnings[..], [only] if only.contains("add a witness")), "{report}");
+    assert!(matches!(warnings[..], [only] if only.contains("add two witnesses")), "{report}");
     let mut members: Vec<_> = founders().collect();
     members.reverse();
     assert_eq!(network.assemble(members.clone(), "again"), Ok(report));

@@ -1,13 +1,14 @@
 //! Shows what a genesis file says, and what in it is unwise.
 
 use crate::{descriptor::host, files};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use harbourline_node::{load_genesis, load_opening};
 use harbourline_types::{
     Asset, Digest, Genesis, Member, OPENING_FILE, Opening, OpeningFile, Panel, Timings,
 };
 use serde_json::json;
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -70,19 +71,39 @@ fn partitions(genesis: &Genesis) -> String {
     format!("partitions: a side ends its fills if it has {quorum} of the {all} groups")
 }
 
-fn panel_lacks(genesis: &Genesis) -> Option<String> {
-    let lack = match genesis.assets.len() {
-        2 => {
-            "while one of the two groups is cut off, the other's funds in open fills stay locked; add a witness, or better two"
-        }
-        3 => {
-            "a group with two faulty members could split a fill between the other two; add a witness"
-        }
-        _ => return None,
+const WITNESS: &str = "A witness is an asset with no balances and no market, with four peers of its \
+                       own. It cannot be added later";
+
+/// Two quorums of one or three founding groups share a single group, which can tell each another outcome (P1).
+pub fn splitting(genesis: &Genesis) -> Option<&'static str> {
+    let panel = Panel::full(genesis);
+    (2 * panel.quorum() - panel.groups.len() < 2).then_some(
+        "one founding group with two faulty members could split a fill between two sound groups, \
+         so that one side pays for nothing",
+    )
+}
+
+/// Refuses to found such a network, unless it is one for trying things out.
+pub fn ensure_unsplittable(genesis: &Genesis) -> Result<()> {
+    let is_local = |member: &Member| {
+        let is_loopback = |host: &str| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        host(&member.address).is_some_and(|host| host == "localhost" || is_loopback(&host))
     };
-    Some(format!(
-        "{lack}. A witness is an asset with no balances and no market, and cannot be added later"
-    ))
+    let mut members = genesis.assets.iter().flat_map(|asset| &asset.members);
+    match splitting(genesis).filter(|_| !genesis.test_network && !members.all(is_local)) {
+        Some(why) => bail!("{why}. Add a witness to the spec. {WITNESS}"),
+        None => Ok(()),
+    }
+}
+
+fn panel_lacks(genesis: &Genesis) -> Option<String> {
+    let locks = "while one of the two groups is cut off, the other's funds in open fills stay locked; \
+                 add two witnesses";
+    let lack = match splitting(genesis) {
+        Some(why) => format!("{why}; add a witness"),
+        None => (genesis.assets.len() == 2).then_some(locks)?.to_owned(),
+    };
+    Some(format!("{lack}. {WITNESS}"))
 }
 
 fn unusual_timings(genesis: &Genesis) -> Vec<String> {

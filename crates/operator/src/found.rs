@@ -33,6 +33,7 @@ pub fn run(args: Args) -> Result<String> {
     let descriptors = descriptors.collect::<Result<Vec<_>>>()?;
     let spec: Spec = files::parse(&args.spec, |text| Ok(toml::from_str(text)?))?;
     let unfunded = spec.unfunded(&descriptors)?;
+    check::ensure_unsplittable(&unfunded)?;
     let read = |text: &str| balances::read(text, &unfunded, args.decimal_mark);
     let opening = files::parse(&args.balances, read)?;
 
@@ -62,4 +63,50 @@ pub fn run(args: Args) -> Result<String> {
         .iter()
         .try_for_each(|(path, contents, readers)| files::create(path, contents, *readers))?;
     Ok(check::describe(&genesis, Some(&OpeningFile::Whole(opening))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbourline_types::fixture::trader_key;
+    use std::fs;
+
+    fn found(groups: u64, host: &str) -> Result<String> {
+        let folder = tempfile::tempdir()?;
+        let write = |name: &str, text: String| {
+            fs::write(folder.path().join(name), text).unwrap();
+            folder.path().join(name)
+        };
+        let descriptor = |peer: u64| {
+            let (firm, asset) = (format!("firm {peer}"), format!("A{}", peer / 4));
+            let (address, key) = (format!("{host}:{}", 7000 + peer), trader_key(peer).public());
+            let text = serde_json::to_string(&Descriptor { firm, asset, address, key }).unwrap();
+            write(&format!("{peer}.json"), text)
+        };
+        let assets = (0..groups).map(|it| format!("[[asset]]\nsymbol = 'A{it}'\ndecimals = 0\n"));
+        run(Args {
+            descriptors: (0..4 * groups).map(descriptor).collect(),
+            spec: write("spec", format!("name = 'small'\n{}", String::from_iter(assets))),
+            balances: write(
+                "balances",
+                format!("account,asset,amount\n{},A0,1", trader_key(99).public()),
+            ),
+            decimal_mark: None,
+            out: folder.path().into(),
+        })
+    }
+
+    #[test]
+    fn no_network_is_founded_in_which_one_group_can_split_a_fill() {
+        for groups in 1..=9 {
+            match found(groups, "peers.example") {
+                Err(why) => assert!(
+                    [1, 3].contains(&groups) && why.to_string().contains("Add a witness"),
+                    "{why}"
+                ),
+                Ok(_) => assert!(![1, 3].contains(&groups), "{groups} groups were founded"),
+            }
+        }
+        assert!(found(3, "127.0.0.1").unwrap().contains("could split a fill"));
+    }
 }

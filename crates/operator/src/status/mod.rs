@@ -120,6 +120,9 @@ pub fn run(args: Args) -> Result<()> {
             "warning: by this machine's clock, most peers are {by}; their time is taken to be right"
         );
     }
+    if let Some(why) = crate::check::splitting(&network.genesis) {
+        harbourline_console::eprintln!("warning: {why}");
+    }
     let groups = sum_up(&network, rows, offset.unwrap_or(0));
     files::print(&if args.json {
         serde_json::to_string_pretty(&groups)?
