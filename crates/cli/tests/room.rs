@@ -293,6 +293,30 @@ fn exports_at_one_time_hold_a_trade_in_both_assets_or_in_neither() {
 }
 
 #[test]
+fn a_statement_without_its_requests_does_not_pass_for_an_older_releases() {
+    let api = Api::start();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let client = Client::connect(api.genesis.clone(), Default::default()).unwrap();
+        let (owner, offer) = (trader(0), Order::new(limit(Side::Sell, 6_000), TimeInForce::Gtc));
+        client.place(&owner, offer).await.unwrap();
+        client
+            .act(&owner, Action::CancelAll { market: None }, Options::in_group(BTC))
+            .await
+            .unwrap();
+        let mut made = client.statement(owner.account(), &[BTC], 0).await.unwrap();
+        made.assets[0].closing = client.balance(BTC, owner.account()).await.unwrap();
+        let mut csv = Vec::new();
+        made.write_csv(&api.genesis, &mut csv).unwrap();
+        let csv = String::from_utf8(csv).unwrap();
+        let kept = Vec::from_iter(csv.lines().filter(|row| !row.contains(",request,")));
+        let verdict = statement::verify(&api.genesis, kept.join("\n").as_bytes());
+        assert!(verdict.is_err_and(|why| why.to_string().contains("cannot tell")), "{csv}");
+        statement::verify(&api.genesis, csv.as_bytes()).unwrap();
+    });
+}
+
+#[test]
 fn an_export_that_is_made_long_after_its_time_holds_few_of_the_commits_since() {
     let api = Api::start();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

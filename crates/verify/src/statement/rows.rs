@@ -41,6 +41,8 @@ pub enum Layout {
     First,
     /// That of formats 2 and 3, whose closing rows name no fill in doubt.
     Second,
+    /// It has rows of requests and of the switch only if the closing read's tag says so.
+    Third,
     Current,
 }
 
@@ -114,7 +116,7 @@ pub fn of<'a>(
         let (group, account, claiming) = (part.asset, statement.account, HashMap::new());
         let closing_id = statement.closing_read(part).and_then(|(_, read)| read.subject());
         let records = part.commits.iter().flat_map(AccountCommit::records);
-        let shown = (closing_id.is_some_and(requests::are_listed))
+        let shown = (layout == Layout::Current || closing_id.is_some_and(requests::are_listed))
             .then(|| records.filter_map(|(_, record)| action_of(record)).collect());
         let named = HashMap::new();
         let mut sheet = Sheet { genesis, group, account, scale, layout, claiming, named, shown };
@@ -262,7 +264,7 @@ impl Sheet<'_> {
             omitted => format!("complete after sequence {omitted}"),
         };
         let in_doubt: Vec<_> = statement.in_doubt(part).iter().map(ToString::to_string).collect();
-        if !in_doubt.is_empty() && self.layout == Layout::Current {
+        if !in_doubt.is_empty() && matches!(self.layout, Layout::Third | Layout::Current) {
             note = format!("{IN_DOUBT} {}; otherwise {note}", in_doubt.join(" "));
         }
         let row = Row { entry: "closing".into(), note, ..self.blank(proven, balance.sequence) };

@@ -39,6 +39,10 @@ pub enum StatementError {
         "cannot tell whether a trade is left out: the file has no watermark. Either that was taken out, or release 0.6 or before made the file; export that time again"
     )]
     NoWatermark,
+    #[error(
+        "cannot tell: it leaves out some of what its certificates show. Either that was taken out, or release 0.5 made the file; make the statement again"
+    )]
+    OlderLayout,
 }
 
 /// Rows above the header are not checked, so there is no room there for a second table.
@@ -137,7 +141,7 @@ fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
     let lines = lines(table, &places)?;
     let layout = match lines.iter().any(|line| line.cells[NOTE].starts_with(IN_DOUBT)) {
         _ if is_first => Layout::First,
-        true => Layout::Current,
+        true => Layout::Third,
         false => Layout::Second,
     };
     Ok((lines, layout))
@@ -285,11 +289,20 @@ pub(crate) fn verify_vouched(
     let (own, vouchers) = split_at_vouchers(&lines);
     let statement = assemble(certificates(genesis, own)?)?;
     let vouchers: Vec<_> = certificates(genesis, vouchers)?.into_iter().map(|it| it.1).collect();
-    let mut lines = lines.iter();
-    for row in rows::of(genesis, &statement, layout).chain(rows::of_vouchers(&vouchers)) {
-        lines.next().ok_or(StatementError::Unfinished)?.compare(&COLUMNS, &row.cells())?;
+    let compare = |layout| {
+        let mut lines = lines.iter();
+        for row in rows::of(genesis, &statement, layout).chain(rows::of_vouchers(&vouchers)) {
+            lines.next().ok_or(StatementError::Unfinished)?.compare(&COLUMNS, &row.cells())?;
+        }
+        lines.next().map_or(Ok(()), |extra| Err(StatementError::Uncertified(extra.number)))
+    };
+    if compare(Layout::Current).is_err() {
+        compare(layout)?;
+        // A file's own word for its age counts for nothing. From format 5 changes name their requests.
+        let mut commits = statement.assets.iter().flat_map(|part| &part.commits);
+        if commits.any(|it| !it.change.requests.is_empty()) {
+            return Err(StatementError::OlderLayout);
+        }
     }
-    lines
-        .next()
-        .map_or(Ok((statement, vouchers)), |extra| Err(StatementError::Uncertified(extra.number)))
+    Ok((statement, vouchers))
 }
