@@ -46,6 +46,7 @@ Expected to fail: `known_issue_an_over_faulted_home_keeps_its_sweep_in_doubt_wit
 **The split has no fix.** To end fills with c of n groups out of reach, a group must decide on the word of n − c. Two participants that are cut from each other can then hear from sets that share only n − 2c groups.
 If all those lie, each participant's view is that of a sound run in which the other is among the c that are away. One that is Ready must there commit, and one that gave up must abort. So n − 2c liars split a fill: one of three, or six of 60.
 A larger quorum only trades groups that may be away for groups that may lie.
+But one liar need not be enough: founding now [refuses one or three groups](../1552-founding-three-groups.md).
 
 **Holding only the one leg.** The first outcome could take an unknown pledge on the sender's word, and hold just the pair with its author. That needs a second set of pledges in each fill, and lets the ledger certify terms that it does not settle.
 In a small network an over-faulted proposer could still stall the case through one panel group, since a true report there looks like a forged one. Not built.

@@ -1,6 +1,6 @@
 # A new grant revived a cancel that its revocation had barred
 
-**Partly fixed:** as far as a request can show when it was signed.
+**Fixed.** Format 8 closed the case of a fast clock, as the last section says.
 
 **Found by** a review of [entry 550](../550-what-a-revocation-bars.md), which had made cancels an exception.
 
@@ -14,10 +14,10 @@
 
 **A key that was revoked before its first grant came** kept only that revocation's height, so its old cancel still ran. Every revocation now keeps its time too. The test is `rights::a_revocation_that_came_before_a_keys_first_grant_bars_its_earlier_cancel_too`.
 
-**Open, by proof, for a fast clock.** Take a cancel that cites nothing, from a clock that is 5 s ahead, 2 s before the revocation. A right clock makes the same bytes 3 s after it, with the key granted again.
+**Left open until format 8, for a fast clock.** Take a cancel that cites nothing, from a clock that is 5 s ahead, 2 s before the revocation. A right clock makes the same bytes 3 s after it, with the key granted again.
 The ledger's inputs are the same in both cases. O5 bars the first, and O8 says that the second is not refused for its citation. So one must give, and it is O5, since a cancel is refused last.
 [Checking old citations](../1040-checking-an-old-citation.md) does not help, since this cancel cites nothing.
-The libraries stamp by the group's time, so they are affected only with no lease. The expected failure is `known_issue_a_new_grant_revives_a_cancel_from_a_fast_clock`.
+The libraries stamp by the group's time, so they are affected only with no lease.
 
 Each way to bar the first cancel refuses some later one:
 
@@ -28,8 +28,16 @@ Each way to bar the first cancel refuses some later one:
 | Refuse the new grant until the admit window has passed | All of that key's, for two minutes, after a revocation by mistake. It also breaks programs that revoke and grant at once. |
 | Refuse the sessions that signed before the revocation | Those of a program that ran throughout. And a session's first request is in no table. |
 
-What runs today is a cancel by a key that its owner trusts again. O5 and the manual say that it can, and advise a new key.
+What ran was a cancel by a key that its owner trusted again.
 
 **Cost.** A cancel that cites nothing, from a clock that is behind, is refused until that clock has passed the revocation.
 
 **Test.** `market` `rights::a_new_grant_revives_nothing_that_waited_in_the_ledger_and_bars_no_later_cancel`.
+
+## In format 8
+
+The first option is taken ([why](../1551-what-a-revoked-key-leaves.md)). A cancel that could have been admitted at the revocation must cite that, whatever its stamp says. If its stamp is later, it is refused as `stale_citation`, and may be signed again.
+
+**Cost.** For under two minutes after its revocation, a key that is granted again may need a second try for a cancel. A batch of cancels is not signed again by itself.
+
+**Tests.** `a_new_grant_revives_no_cancel_from_a_fast_clock` and `a_cancel_need_cite_no_revocation_that_is_older_than_the_admit_window`. The test above had an uncited later cancel run. It now has that refused as stale, and run once it cites.

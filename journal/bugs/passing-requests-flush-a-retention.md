@@ -10,7 +10,10 @@
 
 **Cause.** History drops such requests 30 s after their admit-by time (K9). Until then their files counted against the retention. A restart also forgot which small files were still to be thinned.
 
-**Fix.** A file that waits to be thinned does not count, and a note on disk keeps it on the list. In the same scene history rose to 130 MB, fell back to 1 MB, and lost nothing. At most 1 GiB is spared, since a flood that outran the thinning would otherwise fill the disk and stop trade. A larger flood pushes out only what it holds beyond that.
+**Fix.** A file that waits to be thinned does not count, and a note on disk keeps it on the list. In the same scene history rose to 130 MB, fell back to 1 MB, and lost nothing.
+
+At first only 1 GiB was spared, lest a flood fill the disk. That limit is gone: a group that is short of space refuses orders until the flood is thinned, which costs time and no history. The test is `no_size_of_flood_that_waits_to_be_thinned_counts_against_a_retention`. If a disk lacks even the room to thin a file, that file still counts.
+Two other ways round it are closed too: [another's name](stranger-fills-history-in-anothers-name.md), and [fetching](fetched-flood-pushes-out-history.md).
 
 **What is left.** What a key with funds sends is kept, since its statement and the audit need it. Placing and cancelling at the group's full rate sends the same bytes as a market maker does, so any rule that bounds one bounds the other. A least age in the retention would only move the harm: the disk would fill, and the group refuse orders. Fees for actions would put a price on it.
 
