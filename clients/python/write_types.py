@@ -10,7 +10,7 @@ from typing import Literal, NotRequired, Protocol, TypeAlias, TypedDict
 '''
 PLAIN = {"string": "str", "number": "int", "boolean": "bool", "null": "None"}
 # Every other number is whole.
-FRACTIONS = {"slippage", "average", "throughBook"}
+FRACTIONS = {"slippage", "average", "throughBook", "by"}
 Fields = dict[str, str]
 
 

@@ -898,9 +898,17 @@ escrow: Money,
  */
 throughBook: number,
 /**
- * Whether that is over 5%, and so probably a slip of the hand.
+ * Whether that is over 5%, or there is another `slip`.
  */
 isFarThroughBook: boolean,
+/**
+ * Why its limit is probably mistyped.
+ */
+slip: Slip | null,
+/**
+ * The price of the account's own offer at which it may end. `filled` is then the most that can trade.
+ */
+ownOffer: string | null,
 /**
  * The largest amount that `available` pays for at this limit.
  */
@@ -1029,6 +1037,15 @@ inFlight: string, };
 export type Role = "taker" | "maker";
 
 export type Side = "buy" | "sell";
+
+/**
+ * A limit is worse for its owner than `price`, `by` this fraction of that.
+ */
+export type Slip = { by: number, price: string,
+/**
+ * `the best bid`, `the best ask` or `the last price`.
+ */
+name: string, };
 
 export type Statement = {
 /**
@@ -1303,7 +1320,7 @@ export type WatchedOrder = Order | BareOrder;
 
 export type WhatIf = { order: NewOrder,
 /**
- * The funds that `mostAmount` is worked out for, in the asset that the order gives.
+ * The free funds in the asset that the order gives, for `mostAmount` and a last sale's lower fee.
  */
 available?: string, };
 

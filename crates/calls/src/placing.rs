@@ -1,17 +1,20 @@
 //! New orders: from their terms to an action, what they would cost, and their answers.
 
+mod preview;
+
+pub use preview::*;
+
 use crate::answers::{Answer, Placed};
-use crate::context::{Context, lock, parse_some};
+use crate::context::{Context, parse_some};
 use crate::failure::{Code, Failure, Result, bad};
 use crate::orders::Receipt;
 use crate::shapes::Side;
 use crate::table::Stream;
-use crate::units::{Money, Units};
+use crate::units::Units;
 use futures_util::{StreamExt, stream};
 use harbourline_client::pricing::{self, Quantity, Unpriced};
 use harbourline_client::{Error, Options};
-use harbourline_types::{self as types, Action, Fate, Level, Limit, Millis, Order, Reason, limits};
-use std::sync::Arc;
+use harbourline_types::{self as types, Action, Fate, Level, Millis, Order, Reason, limits};
 
 /// The expiry of an order that only asks what holds its client id. Its refusal leaves that free.
 const LONG_EXPIRED: Option<Millis> = Some(1);
@@ -66,40 +69,9 @@ given! {
         /// Has a market order that meets an empty book refused, which leaves its client id free.
         pub needs_offers: Option<bool>,
     }
-
-    pub struct WhatIf {
-        pub order: NewOrder,
-        /// The funds that `mostAmount` is worked out for, in the asset that the order gives.
-        pub available: Option<String>,
-    }
 }
 
 shown! {
-    /// What an order would do against the verified book as it now stands.
-    pub struct Preview {
-        /// As they would be signed.
-        pub amount: String,
-        pub price: String,
-        /// The best price on the other side.
-        pub best: Option<String>,
-        /// How much would trade at once, and for how much of the quote asset.
-        pub filled: String,
-        pub cost: String,
-        pub average: Option<f64>,
-        /// What all of it comes to in the quote asset, if the rest of a limit order trades at its price.
-        pub total: String,
-        /// The fee on that.
-        pub fee: Money,
-        /// What it locks until it ends, fee included.
-        pub escrow: Money,
-        /// How far its limit is past the best price, as a fraction of that.
-        pub through_book: f64,
-        /// Whether that is over 5%, and so probably a slip of the hand.
-        pub is_far_through_book: bool,
-        /// The largest amount that `available` pays for at this limit.
-        pub most_amount: Option<String>,
-    }
-
     #[serde(tag = "step")]
     pub enum Progress {
         /// It has its id, and is on its way.
@@ -150,15 +122,6 @@ pub fn fee_of(fee: &Option<Fee>) -> Result<Option<types::Fee>> {
 }
 
 impl Context {
-    /// [`Self::facing`] as a stream last showed it, if one runs. That can be of any age, so it prices no order.
-    async fn seen_facing(&self, units: &Units, side: Side) -> Result<Vec<Level>> {
-        let live = lock(&self.books).get(&units.id).and_then(|it| it.upgrade());
-        match live.and_then(|it| it.borrow().clone()) {
-            Some(Ok(book)) => Ok(if side == Side::Buy { book.asks } else { book.bids }),
-            _ => self.facing(units, side, limits::MAX_PAGE).await,
-        }
-    }
-
     /// The levels that an order on `side` would meet, best first.
     async fn facing(&self, units: &Units, side: Side, depth: u32) -> Result<Vec<Level>> {
         let pages =
@@ -275,7 +238,7 @@ impl NewOrder {
         if self.price.is_none() && best.is_none() && self.needs_offers == Some(true) {
             order.limit.price = 0;
         }
-        Ok(order)
+        Ok(pricing::fit_fee(&cx.client, cx.account()?, order).await)
     }
 
     fn may_only_ask(&self) -> bool {
@@ -304,10 +267,16 @@ impl NewOrder {
                     its.is_some_and(|its| {
                         let again = self.order(&its, None);
                         again.is_ok_and(|it| {
-                            pricing::is_same_market_order(first, &it, its.pair, cost)
+                            let first = pricing::before_fitting(first, it.fee);
+                            pricing::is_same_market_order(&first, &it, its.pair, cost)
                         })
                     })
                 };
+                Ok(Self::unless_repeat(cx, error, is_same).await)
+            }
+            Err(error @ Error::ClientIdUsed { .. }) if pricing::may_fit_fee(signed) => {
+                let asked = Order { fee: fee_of(&self.fee)?, ..signed.clone() };
+                let is_same = |first: &Order| pricing::before_fitting(first, asked.fee) == asked;
                 Ok(Self::unless_repeat(cx, error, is_same).await)
             }
             result => Ok(result),
@@ -418,49 +387,4 @@ pub async fn start_order(cx: &Context, new: NewOrder) -> Result<Stream<Progress>
         stream::iter(saved).chain(stream::once(answered))
     };
     Ok(stream::iter([Ok(first)]).chain(stream::once(rest).flatten()).boxed())
-}
-
-pub async fn preview_order(
-    cx: &Context,
-    WhatIf { order: new, available }: WhatIf,
-) -> Result<Preview> {
-    let units: Arc<Units> = cx.market(&new.market, None).await?;
-    // The page signs a market order with its preview's price.
-    let levels = match new.price {
-        Some(_) => cx.seen_facing(&units, new.side).await?,
-        None => cx.facing(&units, new.side, limits::MAX_PAGE).await?,
-    };
-    let Order { limit, fee, tif, .. } = new.order(&units, levels.first().copied())?;
-    let (Limit { side, price, lots, .. }, best) = (limit, levels.first().map(|it| it.price));
-    let (mut filled, mut value) = pricing::would_fill(&limit, &levels);
-    if tif == types::TimeInForce::PostOnly || tif == types::TimeInForce::Fok && filled < lots {
-        (filled, value) = (0, 0);
-    }
-    let rests = matches!(tif, types::TimeInForce::Gtc | types::TimeInForce::PostOnly);
-    let rest = if rests { u128::from(lots - filled) } else { 0 };
-    let total = value + rest * u128::from(price);
-    let paid = match side {
-        types::Side::Buy => total.saturating_mul(units.pair.tick.into()),
-        types::Side::Sell => (u128::from(filled) + rest) * u128::from(units.pair.lot),
-    };
-    let escrow =
-        pricing::escrow(units.pair, &limit, fee).ok_or_else(|| bad("no asset has that much"))?;
-    let money = |atoms| cx.money(units.pair.paying_group(side), units.paid(side).format(atoms));
-    let available = available.map(|it| units.paid(side).parse(&it)).transpose()?;
-    let through_book = best.map_or(0.0, |best| pricing::through_book(side, price, best));
-    Ok(Preview {
-        amount: units.size.format(lots),
-        price: units.price.format(price),
-        best: best.map(|it| units.price.format(it)),
-        filled: units.size.format(filled),
-        cost: units.cost(value),
-        average: units.average(value, filled.into()),
-        total: units.cost(total),
-        fee: money(fee.map_or(0, |it| it.on(paid.min(escrow.into()) as u64))),
-        escrow: money(escrow),
-        through_book,
-        is_far_through_book: through_book > pricing::FAR_THROUGH_BOOK,
-        most_amount: available
-            .map(|it| units.size.format(pricing::most_lots(units.pair, (side, price), fee, it))),
-    })
 }

@@ -394,7 +394,7 @@ fn an_interrupted_order_and_an_unwritable_result_still_give_their_ids() {
 
     // With BTC and GOLD stopped, the order's fill can neither settle nor abort.
     (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::STOP));
-    let buy = command("buy BTC/EUR 1 60000 --tif ioc --timeout 5m")
+    let buy = command("buy BTC/EUR 1 60000 --tif ioc --force --timeout 5m")
         .stdout(Stdio::piped())
         .spawn()
         .unwrap();

@@ -1,13 +1,17 @@
 //! What an order would cost against a book, and the limit that stands for a market order.
 
+mod guard;
+mod last_sale;
+
+pub use guard::{FAR_THROUGH_BOOK, Prices, Slip, through_book};
+pub use last_sale::{before_fitting, fit_fee, lowered_fee, may_fit_fee, most_lots_at_all};
+
 use harbourline_types::{
     Atoms, Fee, Level, Limit, Lots, MarketId, Order, Pair, Side, Ticks, TimeInForce,
 };
 
 /// A market order's default, as a fraction of the best price.
 pub const SLIPPAGE: f64 = 0.01;
-/// A limit that is further past the best price than this is probably mistyped.
-pub const FAR_THROUGH_BOOK: f64 = 0.05;
 const MILLION: u128 = 1_000_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -109,11 +113,6 @@ pub fn would_fill(limit: &Limit, levels: &[Level]) -> (Lots, u128) {
         let lots = level.lots.min(limit.lots - filled);
         (filled + lots, value + u128::from(lots) * u128::from(level.price))
     })
-}
-
-/// How far `price` is past the `best` on the other side, as a fraction of that. It is 0 if it is not.
-pub fn through_book(side: Side, price: Ticks, best: Ticks) -> f64 {
-    if side.accepts(price, best) { price.abs_diff(best) as f64 / best as f64 } else { 0.0 }
 }
 
 #[cfg(test)]

@@ -579,6 +579,8 @@ class Preview(TypedDict):
     escrow: Money
     throughBook: float
     isFarThroughBook: bool
+    slip: Slip | None
+    ownOffer: str | None
     mostAmount: str | None
 
 class Progress1(TypedDict):
@@ -662,6 +664,11 @@ class Replaced(TypedDict):
 
 Role: TypeAlias = Literal["taker", "maker"]
 Side: TypeAlias = Literal["buy", "sell"]
+
+class Slip(TypedDict):
+    by: float
+    price: str
+    name: str
 
 class Statement(TypedDict):
     rows: list[dict[str, str]]

@@ -139,9 +139,17 @@ impl Acting {
         };
         let result = match intent {
             Intent::Sign(action, rebuild) => this.send(action, rebuild).await,
-            Intent::Recall { error, .. } if client_id.is_none() => return Err(error),
             Intent::Recall { groups, rebuild, error } => {
-                this.recall(groups, rebuild).await.ok_or(error)?
+                let groups = groups.into_iter().filter(|_| client_id.is_some());
+                let Some(result) = this.recall(groups, rebuild).await else {
+                    if let (true, Some(why)) =
+                        (error.is::<prices::Unchecked>(), error.downcast_ref())
+                    {
+                        self.online.print(show::unanswered(why, false))?;
+                    }
+                    return Err(error);
+                };
+                result
             }
         };
         Ok(Attempt { result, signed, file })
@@ -246,7 +254,7 @@ pub struct Place {
     /// In place of SIZE and PRICE, buy at the market for at most this much, fee included [default slippage: 1%]
     #[arg(long, value_name = "AMOUNT", conflicts_with_all = ["size", "replaces", "expires_in"])]
     spend: Option<String>,
-    /// Send it even if PRICE is over 5% past the best price
+    /// Send it even if PRICE is far from the market's, or the book cannot be read
     #[arg(long)]
     force: bool,
     /// Time in force [default: gtc, or for a market order ioc]
@@ -269,6 +277,11 @@ pub struct Place {
 }
 
 impl Place {
+    async fn fitted(&self, client: &Client, order: Order) -> Result<Action> {
+        let account = self.acting.online.signer.account()?;
+        Ok(Action::Place(pricing::fit_fee(client, account, order).await))
+    }
+
     async fn at_market(&self, client: &Client, side: Side) -> Result<()> {
         let tif = match self.tif {
             None | Some(Tif::Ioc) => TimeInForce::Ioc,
@@ -296,7 +309,14 @@ impl Place {
         let cost = if let Quantity::Cost(cost) = quantity { Some(cost) } else { None };
         // A first try was priced by the book as it then stood.
         let rebuild = |first: &Action| {
-            let is_same = |it| pricing::is_same_market_order(it, &unpriced, pair, cost);
+            let is_same = |it| {
+                pricing::is_same_market_order(
+                    &pricing::before_fitting(it, fee),
+                    &unpriced,
+                    pair,
+                    cost,
+                )
+            };
             matches!(first, Action::Place(it) if is_same(it)).then(|| first.clone())
         };
         let intent = match terms.limit(pair, prices::best(client, market, side).await?) {
@@ -305,7 +325,7 @@ impl Place {
                 rebuild: &rebuild,
                 error: error.into(),
             },
-            limit => Intent::Sign(Action::Place(order(limit?)), Some(&rebuild)),
+            limit => Intent::Sign(self.fitted(client, order(limit?)).await?, Some(&rebuild)),
         };
         self.acting.carry_out(client, intent, Options::default()).await
     }
@@ -315,10 +335,7 @@ impl Place {
         let (Some(size), Some(price)) = (&self.size, &self.price) else {
             return self.at_market(&client, side).await;
         };
-        let (market, best) = match self.force || matches!(self.tif, Some(Tif::PostOnly)) {
-            true => (client.find_market_for(&self.market, side).await?, None),
-            false => prices::market_and_best(&client, &self.market, side).await?,
-        };
+        let market = client.find_market_for(&self.market, side).await?;
         let group = genesis.pair(market).paying_group(side);
         let limit_in = |market| genesis.parse_limit(&format!("id:{market}"), side, size, price);
         let tif = self.tif.map(|tif| match tif {
@@ -346,7 +363,7 @@ impl Place {
             let kept = if is_post_only { TimeInForce::PostOnly } else { TimeInForce::Gtc };
             let expires_at = expires_at.or(old.and_then(|old| old.expires_at));
             let fee = fee.or(old.and_then(|old| old.fee));
-            Action::Place(Order { limit, tif: tif.unwrap_or(kept), expires_at, replaces, fee })
+            Order { limit, tif: tif.unwrap_or(kept), expires_at, replaces, fee }
         };
         // An expiry is typed as a duration, and the old order's terms may be known no longer.
         let lacks_old = replaces.is_some() && old.is_none();
@@ -356,18 +373,24 @@ impl Place {
             let is_namesake =
                 genesis.market_name(first.limit.market) == genesis.market_name(market);
             let limit = limit_in(if is_namesake { first.limit.market } else { market }).ok()?;
-            Some(build(limit, if lacks_old { Some(first) } else { old.as_ref() }, expires_at))
+            let again =
+                build(limit, if lacks_old { Some(first) } else { old.as_ref() }, expires_at);
+            let is_same = pricing::before_fitting(first, again.fee) == again;
+            Some(Action::Place(if is_same { first.clone() } else { again }))
         };
-        let keeps_post_only =
-            tif.is_none() && old.as_ref().is_some_and(|it| it.tif == TimeInForce::PostOnly);
-        let best = best.filter(|_| !keeps_post_only);
-        let intent = match limit_in(market).map(|limit| prices::check(&client, limit, best)) {
-            // The book may have moved since a first try.
-            Ok(Err(error)) => Intent::Recall { groups: [group].into(), rebuild: &rebuild, error },
-            Ok(Ok(limit)) => Intent::Sign(
-                build(limit, old.as_ref(), expires_at),
-                (lacks_old || expires_at.is_some()).then_some(&rebuild as Rebuild),
-            ),
+        let intent = match limit_in(market).map(|limit| build(limit, old.as_ref(), expires_at)) {
+            Ok(order) => match prices::check(&client, &order, self.force).await {
+                Ok(()) => {
+                    let may_differ =
+                        lacks_old || expires_at.is_some() || pricing::may_fit_fee(&order);
+                    Intent::Sign(
+                        self.fitted(&client, order).await?,
+                        may_differ.then_some(&rebuild as Rebuild),
+                    )
+                }
+                // The book may have moved since a first try.
+                Err(error) => Intent::Recall { groups: [group].into(), rebuild: &rebuild, error },
+            },
             // A first try may have fitted the steps of an earlier market of this name.
             Err(error) if market.terms().is_some() => {
                 Intent::Recall { groups: [group].into(), rebuild: &rebuild, error: error.into() }
@@ -395,7 +418,7 @@ pub struct EditOrder {
     /// The new total size, which counts what has filled
     #[arg(long, group = "change")]
     size: Option<String>,
-    /// Send it even if the new price is over 5% past the best price
+    /// Send it even if the new price is far from the market's, or the book cannot be read
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -417,41 +440,25 @@ impl EditOrder {
         Ok(lots.map(|lots| Edit { price: None, lots }.to(id, old)))
     }
 
-    async fn check(&self, client: &Client, action: &Action) -> Result<()> {
-        match action {
-            Action::Place(Order { limit, tif: TimeInForce::Gtc, .. })
-                if self.price.is_some() && !self.force =>
-            {
-                prices::check(
-                    client,
-                    *limit,
-                    prices::best_soon(client, limit.market, limit.side).await,
-                )
-                .map(drop)
-            }
-            _ => Ok(()),
-        }
-    }
-
     pub async fn run(self) -> Result<()> {
         let (client, genesis) = self.acting.online.connect().await?;
         let change = |same: Order| {
             let scales = genesis.scales(genesis.market(same.limit.market).ok_or(Error::Nonsense)?);
             let price = self.price.as_ref().map(|price| scales.price.parse(price)).transpose()?;
             let lots = self.size.as_ref().map(|size| scales.size.parse(size)).transpose()?;
-            anyhow::Ok(Action::Place(Edit { price, lots }.to(self.order, same)))
+            anyhow::Ok(Edit { price, lots }.to(self.order, same))
         };
         let rebuild = |first: &Action| match first {
-            Action::Place(first) => change(first.clone()).ok(),
+            Action::Place(first) => change(first.clone()).ok().map(Action::Place),
             _ => None,
         };
         let options = Options { kept_size: self.size.is_none(), ..Options::default() };
         let try_once = async || {
             let intent = match self.unchanged(&client).await? {
                 Some(same) => {
-                    let action = change(same)?;
-                    match self.check(&client, &action).await {
-                        Ok(()) => Intent::Sign(action, None),
+                    let order = change(same)?;
+                    match prices::check(&client, &order, self.force || self.price.is_none()).await {
+                        Ok(()) => Intent::Sign(Action::Place(order), None),
                         Err(error) => Intent::Recall {
                             groups: [self.order.group].into(),
                             rebuild: &rebuild,
