@@ -6,7 +6,7 @@
 
 **Cause.** The test was wrong. It read every notice without "Filled 0.020" as an order that never ran. But an order that reaches its group just after the outage finds the book still down, rests across it, and is matched a moment later. The page then truly says "0.020 went into the book. It has since filled."
 
-**Fix.** The test reads the order and its first answer from the ledger, and allows only the exact wordings that those make true. It then requires one trade if there is an order, and none if there is not. The outage, its timing and the order are unchanged.
+**Fix.** The test reads the order and its first answer from the ledger, and allows only the exact wordings that those make true. It then requires one trade if there is an order, and none if there is not. The outage, its timing and the order are unchanged. Since the page began to read the book before each order, the order is a buy at 70,000 and not 60,010: the outage begins during the page's question about that price, so the order is still signed at once.
 
 **Cost.** None.
 

@@ -123,6 +123,9 @@ async def page(dev: Dev) -> AsyncIterator[Buy]:
         return tab.locator(selector, has_text=re.compile(pattern))
 
     async def bid(price: str) -> None:
+        # The page asks before another order while one is under way, or a slow one's notice is unread.
+        await tab.locator(".notice.waiting").first.wait_for(state="detached")
+        await tab.get_by_label("Dismiss").evaluate_all("all => all.forEach((it) => it.click())")
         await tab.fill("#price", price)
         await tab.fill("#amount", "1")
         await tab.click("#submit")
@@ -132,8 +135,6 @@ async def page(dev: Dev) -> AsyncIterator[Buy]:
         await shown("#asks .sell", r"^20(\.0+)?$").wait_for()
         await bid("20")
         await shown(".notice", r"Filled 1(\.0+)? at 20(\.0+)?\.").wait_for()
-        # The page asks before another order while a slow one's notice is unread.
-        await tab.get_by_label("Dismiss").evaluate_all("all => all.forEach((it) => it.click())")
         await tab.get_by_role("tab", name="My trades").click()
         await shown("#trades tr", rf"{market}\s*Buy\s*Taker\s*20").wait_for()
         await tab.get_by_role("tab", name="Open orders").click()

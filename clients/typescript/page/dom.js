@@ -32,14 +32,14 @@ export function el(tag, className, ...children) {
 export const fill = (parent, ...children) => parent.replaceChildren(...present(children));
 
 /**
- * It cannot be pressed again until `act` has ended, and a double click counts once.
+ * It cannot be pressed again until `act` has ended.
  * @type {(text: string, act: () => unknown, className?: string) => HTMLButtonElement}
  */
 export function button(text, act, className = "") {
   const made = Object.assign(el("button", className, text), { type: "button" });
   let isBusy = false;
-  made.onclick = async ({ detail }) => {
-    if (isBusy || detail > 1) return;
+  made.onclick = async () => {
+    if (isBusy) return;
     isBusy = true;
     try {
       await act();
@@ -103,12 +103,10 @@ export function dialog(title, parts, { action, submit, isWide } = {}) {
   const [problem, go] = [Object.assign(el("p", "bad"), { role: "alert" }), action ? el("button", "primary", action) : null];
   const buttons = el("div", "buttons", button(action ? "Back" : "Close", close), go);
   const form = el("form", "", el("h2", "", title), ...(Array.isArray(parts) ? parts : parts(close)), problem, buttons);
-  // The press that opened it must not also answer it.
-  go?.addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (!go || go.disabled) return;
-    go.disabled = true;
+    [go.disabled, problem.textContent] = [true, ""];
     try {
       await submit?.(() => box.open);
       box.close("done");
@@ -124,6 +122,8 @@ export function dialog(title, parts, { action, submit, isWide } = {}) {
   return new Promise((resolve) => (box.onclose = () => (box.remove(), resolve(box.returnValue === "done"))));
 }
 
+export const closeDialogs = () => document.querySelectorAll("dialog").forEach((it) => it.close());
+
 /** @type {(name: string, text: string) => void} */
 export function download(name, text) {
   const href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
@@ -136,10 +136,13 @@ const USES_COMMA = (1.5).toLocaleString().includes(",");
 /** What is typed, with a point for a decimal comma where that is the custom. Nothing else is guessed. */
 export const typed = (/** @type {HTMLInputElement} */ { value }) => (USES_COMMA && !value.includes(".") ? value.replace(",", ".") : value).trim();
 
-/** Throws if a point in one of these may as well mark thousands. */
-export function refuseAmbiguous(/** @type {HTMLInputElement[]} */ ...inputs) {
-  const text = inputs.map((it) => it.value.trim()).find((it) => USES_COMMA && /^[1-9]\d{0,2}\.\d{3}$/.test(it));
-  if (text) throw new Error(`${text} can be read in two ways; write ${text.replace(".", "")} or ${text.replace(".", ",")}`);
+/** Throws unless each of these is empty, or a decimal that can be read in only one way. */
+export function refuseUnclear(/** @type {HTMLInputElement[]} */ ...inputs) {
+  for (const input of inputs) {
+    const text = input.value.trim();
+    if (USES_COMMA && /^[1-9]\d{0,2}\.\d{3}$/.test(text)) throw new Error(`${text} can be read in two ways; write ${text.replace(".", "")} or ${text.replace(".", ",")}`);
+    if (!/^(\d*|\d*\.\d+|\d+\.)$/.test(typed(input))) throw new Error(`“${text}” is not a plain number; write it like ${asTyped("1000.50")}`);
+  }
 }
 
 /** A decimal as the user would type it. */

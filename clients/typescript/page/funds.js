@@ -2,10 +2,9 @@
 
 /** @import { Asset, Balance } from "../types/index.js" */
 /** @import { Scene } from "./live.js" */
-import { asTyped, button, byId, dialog, el, fact, field, figure, fill, refuseAmbiguous, row, table, together, typed } from "./dom.js";
+import { asTyped, button, byId, dialog, el, fact, field, figure, fill, placesOf, refuseUnclear, roughly, row, shortKey, table, together, typed } from "./dom.js";
 import { every, follow, on, persist, refresher, tell } from "./live.js";
-import { report } from "./notices.js";
-import { isNoRepeat } from "./ticket.js";
+import { send } from "./sending.js";
 
 const HEADINGS = ["Asset", "#Total", "#Available", "#In orders", ""];
 
@@ -23,21 +22,24 @@ function deposit({ client, config }, { symbol, reserve }) {
 }
 
 /** @type {(scene: Scene, asset: Asset, free: () => string | undefined, isToIssuer: boolean) => Promise<unknown>} */
-function pay({ client }, { symbol: asset }, free, isToIssuer) {
+function pay({ client }, { symbol: asset, decimals }, free, isToIssuer) {
   const amount = field("Amount", { inputMode: "decimal", required: true }, button("Max", () => (amount.input.value = asTyped(free() ?? "")), "link"));
   const [to, memo] = [field("To account", { required: true }), field("Reference", {})];
   const note = isToIssuer ? `It goes to ${asset}'s issuer, who pays it out. Give the reference that the issuer has told you to.` : "A transfer cannot be undone.";
   const submit = async (/** @type {() => boolean} */ isOpen) => {
-    refuseAmbiguous(amount.input);
+    refuseUnclear(amount.input);
     const payment = { asset, amount: typed(amount.input), memo: memo.input.value.trim() || undefined };
-    const payee = to.input.value.trim();
-    const title = `${isToIssuer ? "Withdraw" : "Send"} ${figure(payment.amount)} ${asset}`;
-    const terms = [fact("To", isToIssuer ? "The issuer" : el("code", "", payee)), fact("Reference", payment.memo ?? "None")];
-    if (!(await dialog(`${title}?`, terms, { action: "Confirm" })) || !(await isNoRepeat(client)) || !isOpen()) throw new Error("nothing was sent");
-    /** @type {unknown} */
-    let failure;
-    const act = () => (isToIssuer ? client.withdraw(payment) : client.transfer({ ...payment, to: payee })).catch((error) => Promise.reject((failure = error)));
-    if (!(await report(client, { title, act, describe: () => ({ text: isToIssuer ? "The issuer has it." : "Sent." }) }))) throw failure;
+    const [payee, most] = [to.input.value.trim(), free()];
+    if (roughly(payment.amount) === 0) throw new Error("give an amount");
+    if (placesOf(payment.amount.replace(/0+$/, "")) > decimals) throw new Error(`${asset} has ${decimals} decimal places`);
+    if (most !== undefined && roughly(payment.amount) > roughly(most)) throw new Error(`only ${figure(most)} ${asset} is available`);
+    if (!isToIssuer && (await client.as({ account: payee })).account !== payee) throw new Error("give the account with its capital letters, which are its checksum");
+    const deed = `${isToIssuer ? "Withdraw" : "Send"} ${figure(payment.amount)} ${asset}`;
+    const terms = [fact("From", shortKey(client.account ?? "")), fact("To", isToIssuer ? "The issuer" : el("code", "", payee)), fact("Reference", payment.memo ?? "None")];
+    const title = `${deed}${isToIssuer ? "" : ` to ${shortKey(payee)}`}${payment.memo ? `, reference ${payment.memo}` : ""}`;
+    const act = (/** @type {string} */ clientId) => (isToIssuer ? client.withdraw({ ...payment, clientId }) : client.transfer({ ...payment, to: payee, clientId }));
+    const isSent = isOpen() && (await dialog(`${deed}?`, terms, { action: "Confirm" })) && (await send(client, title, async () => (isOpen() ? { act } : undefined)));
+    if (!isSent) throw new Error("nothing was sent");
   };
   const parts = [fact("Available", `${figure(free())} ${asset}`), !isToIssuer && to.box, amount.box, memo.box, el("p", "quiet", note)];
   return dialog(`${isToIssuer ? "Withdraw" : "Send"} ${asset}`, parts, { action: "Review", submit });

@@ -4,11 +4,12 @@
 /** @import { Child } from "./dom.js" */
 /** @import { Scene } from "./live.js" */
 import { button, byId, download, el, empty, figure, fill, mean, moment, money, roughly, sentence, shortKey, sideOf, table } from "./dom.js";
-import { on, refresher, whileShown } from "./live.js";
+import { refresher, whileShown } from "./live.js";
 import { KINDS } from "./orders.js";
 
 const PAGE = 50;
 const STATEMENT_ROWS = 500;
+const STATEMENT_GAP_MS = 2000;
 /** @type {Record<string, string>} */
 const ENDS = { cancelled_first: "Cancelled", replaced: "Edited", stopped: "Cancelled", expired: "Expired", self_trade: "Met your own order", would_take: "Would have taken", market_delisted: "Market delisted" };
 
@@ -66,25 +67,39 @@ export function showHistory(scene) {
 }
 
 /** @param {Scene} scene */
-export function showStatement({ client, signal }) {
-  const [panel, result] = [byId("statement"), el("div", "")];
-  const from = Object.assign(el("input", ""), { type: "date", valueAsNumber: Math.floor(Date.now() / 86_400_000 - 30) * 86_400_000 });
+export function showStatement({ client, network, signal }) {
+  const [panel, result, notes] = [byId("statement"), el("div", ""), el("span", "quiet")];
+  const from = Object.assign(el("input", ""), { type: "date", min: "1970-01-01", valueAsNumber: Math.floor(Date.now() / 86_400_000 - 30) * 86_400_000 });
   const line = (/** @type {Record<string, string | undefined>} */ it) => {
     const about = [it.market && `${it.side ?? ""} ${it.size ?? ""} ${it.market}${it.price ? ` at ${figure(it.price)}` : ""}`, it.account && shortKey(it.account), it.note];
     return [it.time && moment(Date.parse(it.time)), it.asset, it.entry, it.amount && figure(it.amount), it.free && figure(it.free), it.escrowed && figure(it.escrowed), about.filter(Boolean).join(" · ")];
   };
-  const show = (/** @type {Statement} */ { rows, pruned, file }) => {
-    const latest = rows.toSorted((a, b) => Date.parse(a.time ?? "") - Date.parse(b.time ?? "")).slice(-STATEMENT_ROWS).reverse();
-    const notes = [rows.length > latest.length && `The file has all ${rows.length} rows.`, pruned.length > 0 && `Earlier history of ${pruned.join(", ")} is no longer served.`];
-    const save = button("Download CSV", () => download("statement.csv", file), "primary");
-    const headings = ["Time", "Asset", "Entry", "#Amount", "#Available", "#In orders", "Details"];
-    fill(result, el("div", "tools", save, el("span", "quiet", ["It carries its own certificates.", ...notes].filter(Boolean).join(" "))), table(headings, latest.map(line)));
+  // One asset that is out of reach, or that this key may not read, hides no other.
+  const read = async () => {
+    const symbols = network.assets.map((it) => it.symbol);
+    const tries = await Promise.allSettled(symbols.map((symbol) => client.fetchBalance({ assets: [symbol] })));
+    const assets = symbols.filter((_, at) => tries[at]?.status === "fulfilled");
+    const gaps = tries.flatMap((it, at) => (it.status === "rejected" ? [`${symbols[at]} is left out, since ${it.reason.code === "private" ? "this key may not read it" : "it is out of reach"}.`] : []));
+    if (assets.length === 0) throw new Error(gaps.join(" "));
+    return { ...(await client.fetchStatement({ assets, since: Math.max(0, from.valueAsNumber || 0) })), assets, gaps };
   };
-  const read = () => client.fetchStatement({ since: from.valueAsNumber || 0 });
-  const refresh = refresher(signal, { read, show, failed: (error) => fill(result, empty(sentence(error))) });
-  const load = () => panel.hidden || (fill(result, empty("Loading…")), refresh());
-  from.onchange = load;
-  fill(panel, el("div", "tools", el("label", "quiet", "From (UTC) ", from)), result);
-  on("tab", signal, load);
-  load();
+  const show = (/** @type {Statement & {gaps: string[]}} */ { rows, pruned, gaps }) => {
+    const latest = rows.toSorted((a, b) => Date.parse(a.time ?? "") - Date.parse(b.time ?? "")).slice(-STATEMENT_ROWS).reverse();
+    const lacks = [...gaps, ...(pruned.length > 0 ? [`Earlier history of ${pruned.join(", ")} is no longer served.`] : [])];
+    fill(notes, `It carries its own certificates.${rows.length > latest.length ? ` The file has all ${rows.length} rows.` : ""} `, el("span", "warn", lacks.join(" ")));
+    fill(result, table(["Time", "Asset", "Entry", "#Amount", "#Available", "#In orders", "Details"], latest.map(line)));
+  };
+  const failed = (/** @type {unknown} */ error) => fill(notes, el("span", "warn", `This is not current. ${sentence(error)}`));
+  // The file is read at the press, so that it has all that has happened by then.
+  const save = async () => {
+    fill(notes, "Reading…");
+    const statement = await read();
+    show(statement);
+    download(statement.gaps.length > 0 ? `statement-only-${statement.assets.join("-")}.csv` : "statement.csv", statement.file);
+  };
+  const refresh = refresher(signal, { read, show, failed, gapMs: STATEMENT_GAP_MS });
+  from.onchange = () => (fill(result, empty("Loading…")), refresh());
+  fill(result, empty("Loading…"));
+  fill(panel, el("div", "tools", el("label", "quiet", "From (UTC) ", from), button("Download CSV", () => save().catch(failed), "primary"), notes), result);
+  whileShown(signal, panel, refresh);
 }

@@ -23,7 +23,7 @@
 
 const RETRY_MS = 1000;
 
-/** Carries word between the parts: `book`, `trade`, `price`, `account`, `balance`, `orders`, `tab` and `market`. */
+/** Carries word between the parts: `book`, `trade`, `price`, `account`, `balance`, `orders`, `outbox`, `tab` and `market`. */
 const bus = new EventTarget();
 
 /** @type {(name: string, detail?: unknown) => void} */

@@ -6,14 +6,14 @@ import { connect } from "../src/index.js";
 import { Keys } from "./account.js";
 import { showBook } from "./book.js";
 import { showChart } from "./chart.js";
-import { button, byId, control, empty, fill, sentence } from "./dom.js";
+import { button, byId, closeDialogs, control, empty, fill, sentence } from "./dom.js";
 import { showFill } from "./fill.js";
 import { showFunds } from "./funds.js";
 import { showHistory, showStatement } from "./history.js";
 import { every, on, refresher, sleep, tell } from "./live.js";
 import { showNetwork } from "./network.js";
-import { announceFills, showNotices } from "./notices.js";
 import { showOpenOrders } from "./orders.js";
+import { announceFills, showOutbox, throughOutbox } from "./sending.js";
 import { showTape, showTicker } from "./tape.js";
 import { showTicket } from "./ticket.js";
 
@@ -82,9 +82,16 @@ async function run(reader, config) {
   }
 
   async function changeKey() {
-    client = await reader.as(keys.caller);
+    // Nothing that was drawn for the last key may act meanwhile.
+    scene.abort();
+    const { caller } = keys;
+    const next = await reader.as({ ...caller, signer: caller.signer && throughOutbox(caller.signer) });
+    if (caller !== keys.caller) return;
+    client = next;
+    // Each was opened for the last key.
+    closeDialogs();
     Object.assign(byId("account"), { textContent: keys.label(), className: client.account ? "" : "primary", disabled: false });
-    await showNotices(client, network.id);
+    showOutbox(client, network.id, lifetime.signal).catch((error) => showFault(`This browser cannot keep your orders and payments. ${sentence(error)}`));
     draw();
   }
 
@@ -110,6 +117,9 @@ async function run(reader, config) {
   return why;
 }
 
+// The second press of a double click would land on whatever the first has opened or uncovered.
+addEventListener("click", (event) => event.detail > 1 && /** @type {Element} */ (event.target).closest("button") && (event.preventDefault(), event.stopPropagation()), { capture: true });
+byId("skip").onclick = () => byId("ticket").querySelector("input")?.focus();
 choice("view", "views", "trade", (view) => (document.body.dataset.view = view));
 choice("tab", "tabs", "open", (tab) => {
   for (const panel of byId("desk").querySelectorAll("[role=tabpanel]")) /** @type {HTMLElement} */ (panel).hidden = panel.id !== tab;

@@ -2,10 +2,12 @@
 
 /** @import { Order, Orders } from "../types/index.js" */
 /** @import { Scene } from "./live.js" */
-import { asTyped, button, byId, dialog, el, empty, field, figure, fill, moment, refuseAmbiguous, roughly, row, sentence, sideOf, table, together, typed } from "./dom.js";
+import { asTyped, button, byId, dialog, el, empty, field, figure, fill, moment, refuseUnclear, roughly, row, sentence, sideOf, table, together, typed } from "./dom.js";
+import { isMeant, previewNow, wouldTake } from "./guard.js";
 import { every, on, refresher, tell } from "./live.js";
-import { describeCancel, describeOrder, report } from "./notices.js";
-import { isMeant } from "./ticket.js";
+import { report } from "./notices.js";
+import { describeCancel } from "./outcomes.js";
+import { send } from "./sending.js";
 
 const HEADINGS = ["Market", "Side", "Type", "#Price", "#Amount", "#Filled", "Placed", ""];
 const PAGE = 100;
@@ -20,19 +22,25 @@ function edit({ client }, order) {
   const amount = field("Amount", { value: asTyped(order.amount), inputMode: "decimal" });
   const note = "The amount includes what has filled. A smaller amount keeps the order's place in the queue, and any other change does not.";
   const submit = async (/** @type {() => boolean} */ isOpen) => {
-    refuseAmbiguous(price.input, amount.input);
+    refuseUnclear(price.input, amount.input);
     const { id, market, side } = order;
     const asked = { market, side, price: typed(price.input), amount: typed(amount.input), timeInForce: order.timeInForce ?? undefined };
     const [movesPrice, growth] = [roughly(asked.price) !== roughly(order.price), roughly(asked.amount) - roughly(order.amount)];
-    if (!movesPrice && growth === 0) return;
+    if (!asked.price || !asked.amount) throw new Error("give a price and an amount");
+    if (!movesPrice && growth === 0) throw new Error("that is the order as it stands");
+    if (roughly(asked.amount) <= roughly(order.filled)) throw new Error("that would leave nothing open. To end the order, go back and cancel it");
     if (!movesPrice && growth < 0) {
-      const act = () => client.reduceOrder({ id, amount: asked.amount });
-      return void report(client, { title: `Reduce ${nameOf(order)}`, act, describe: describeCancel, isRepeatable: true });
+      return void report({ title: `Reduce ${nameOf(order)}`, act: () => client.reduceOrder({ id, amount: asked.amount }), describe: describeCancel });
     }
-    const preview = await client.previewOrder({ order: asked });
-    if (!isOpen() || !(await isMeant(client, asked, preview)) || !isOpen()) throw new Error("nothing was sent");
-    const act = () => client.editOrder({ id, price: asked.price, amount: growth === 0 ? undefined : asked.amount });
-    report(client, { title: `Change to ${nameOf({ ...order, price: preview.price, amount: preview.amount })}`, act, describe: describeOrder });
+    const sent = await send(client, `Change to ${nameOf({ ...order, price: asked.price, amount: asked.amount })}`, async (ask) => {
+      const preview = await previewNow(client, asked);
+      if (preview && asked.timeInForce === "post_only" && wouldTake(asked, preview)) {
+        throw new Error(`at that price it would trade at once, which a post-only order may not. The other side starts at ${figure(preview.best)}`);
+      }
+      if (!isOpen() || !(await isMeant(asked, preview, ask)) || !isOpen()) return;
+      return { act: (clientId) => client.editOrder({ id, price: asked.price, amount: growth === 0 ? undefined : asked.amount, clientId }) };
+    });
+    if (!sent) throw new Error("the order has not been changed");
   };
   return dialog(`Edit ${nameOf(order)}`, [price.box, amount.box, el("p", "quiet", note)], { action: "Change the order", submit });
 }
@@ -41,14 +49,17 @@ function edit({ client }, order) {
 export function showOpenOrders(scene) {
   const { client, network, market, signal } = scene;
   const cancelAll = () =>
-    report(client, {
+    report({
       title: "Cancel all orders",
       act: () => client.cancelAllOrders(),
       describe: ({ answers }) => {
         const [closed, finished] = [answers.reduce((sum, it) => sum + it.closed, 0), answers.flatMap((it) => it.finished).length];
-        return { text: `Cancelled ${closed}.${finished > 0 ? ` ${finished} traded first.` : ""}` };
+        return { tone: "done", text: `Cancelled ${closed}.${finished > 0 ? ` ${finished} traded first.` : ""}` };
       },
-      isRepeatable: true,
+      doubt({ message }) {
+        const assets = message.match(/^in (.+?): /)?.[1];
+        return assets && `Your orders that give ${assets} may still be open. Any that give other assets are cancelled`;
+      },
     }).then(refreshAll);
   const askToCancelAll = async () => (await dialog("Cancel all orders?", [el("p", "", "In every market.")], { action: "Cancel all" })) && void cancelAll();
   const [list, problems, none] = [table(HEADINGS), el("span", "warn"), empty("Loading…")];
@@ -68,7 +79,7 @@ export function showOpenOrders(scene) {
   const lineOf = (/** @type {Order} */ order) => {
     const { id } = order;
     const latest = () => rows.get(id)?.order ?? order;
-    const cancel = () => report(client, { title: `Cancel ${nameOf(latest())}`, act: () => client.cancelOrder({ id }), describe: describeCancel, isRepeatable: true }).then(refreshAll);
+    const cancel = () => report({ title: `Cancel ${nameOf(latest())}`, act: () => client.cancelOrder({ id }), describe: describeCancel }).then(refreshAll);
     const buttons = () => together(button("Edit", () => edit(scene, latest())), Object.assign(button("Cancel", cancel), { ariaLabel: `Cancel ${nameOf(order)}` }));
     const line = rows.get(id)?.line ?? row(HEADINGS, [order.market, sideOf(order.side), KINDS[order.timeInForce ?? ""], figure(order.price), "", "", moment(order.placedAt), buttons()]);
     [order.amount, order.filled].forEach((text, at) => (/** @type {Element} */ (line.cells[4 + at]).textContent = figure(text)));

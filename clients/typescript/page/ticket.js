@@ -1,13 +1,19 @@
 // The order form. The core works out each figure from the verified book, before anything is signed.
 
-/** @import { Client, NewOrder, OrderBook, Preview, TimeInForce } from "../types/index.js" */
+/** @import { NewOrder, OrderBook, Preview, TimeInForce } from "../types/index.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Scene } from "./live.js" */
-import { asTyped, button, byId, control, dialog, el, fact, figure, fill, mean, money, placesOf, refuseAmbiguous, roughly, sentence, typed } from "./dom.js";
+/** @import { Ask, Ready } from "./sending.js" */
+import { asTyped, button, byId, control, el, fact, figure, fill, mean, money, placesOf, refuseUnclear, roughly, sentence, typed } from "./dom.js";
+import { isMeant, previewNow, slipOf, wouldTake } from "./guard.js";
 import { on, refresher } from "./live.js";
-import { describeOrder, report, unacknowledged } from "./notices.js";
+import { notify } from "./notices.js";
+import { describeFailure } from "./outcomes.js";
+import { send } from "./sending.js";
 
 const SHARES = [25, 50, 75, 100];
+/** Each preview reads the book anew, and brokers limit reads. */
+const BOOK_GAP_MS = 500;
 const form = /** @type {HTMLFormElement} */ (byId("ticket"));
 const chosen = (/** @type {string} */ name) => /** @type {RadioNodeList} */ (form.elements.namedItem(name)).value;
 
@@ -16,25 +22,6 @@ function shareOf(/** @type {string} */ decimal, /** @type {number} */ percent) {
   const places = placesOf(decimal);
   const digits = ((BigInt(decimal.replace(".", "")) * BigInt(percent)) / 100n).toString().padStart(places + 1, "0");
   return places ? `${digits.slice(0, -places)}.${digits.slice(-places)}` : digits;
-}
-
-/**
- * Asks before an order goes far through the book, or may repeat one whose outcome the trader has missed.
- * @type {(client: Client, order: NewOrder, preview: Preview) => Promise<boolean>}
- */
-export async function isMeant(client, { side, timeInForce }, { isFarThroughBook, throughBook, price, best, filled, average }) {
-  if (isFarThroughBook && timeInForce !== "post_only") {
-    const where = side === "buy" ? "above the best ask" : "below the best bid";
-    const text = `${figure(price)} is ${(100 * throughBook).toFixed(1)}% ${where}, ${figure(best)}. The order would ${side} ${figure(filled)} at once, at about ${mean(average)}.`;
-    if (!(await dialog("Check the price", [el("p", "warn", text)], { action: `${side === "buy" ? "Buy" : "Sell"} anyway` }))) return false;
-  }
-  return isNoRepeat(client);
-}
-
-/** @param {Client} client */
-export async function isNoRepeat(client) {
-  const earlier = (await unacknowledged(client)).slice(-5).map((text) => el("p", "warn", text));
-  return earlier.length === 0 || dialog("Is this a new one?", [el("p", "", "It would be in addition to:"), ...earlier], { action: "Send it too" });
 }
 
 /**
@@ -47,10 +34,11 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
   const side = () => (chosen("side") === "buy" ? "buy" : "sell");
   const paying = () => (side() === "buy" ? market.quote : market.base);
   const isByCost = () => unit.value === "cost";
+  const [figures, problem] = [byId("preview"), byId("problem")];
   let isSending = false;
   /** @type {OrderBook | undefined} */
   let book;
-  /** @type {{asked: NewOrder, preview?: Preview} | undefined} */
+  /** @type {{asked: NewOrder, preview?: Preview} | undefined} The order whose figures are on the screen. */
   let shown;
 
   /** @returns {NewOrder} */
@@ -62,30 +50,33 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
     ...(isMarket() ? { slippage: Number(control("slippage").value) } : { price: typed(price), timeInForce: /** @type {TimeInForce} */ (control("lasting").value) }),
   });
 
-  const previewOf = async (/** @type {NewOrder} */ asked) => (check(), client.previewOrder({ order: asked }));
-  const check = () => refuseAmbiguous(amount, ...(isMarket() ? [] : [price]));
+  const previewOf = async (/** @type {NewOrder} */ asked) => (check(), client.previewOrder({ order: asked, available: freeIn(paying()) }));
+  const check = () => refuseUnclear(amount, ...(isMarket() ? [] : [price]));
   const isAsTyped = (/** @type {NewOrder} */ asked) => JSON.stringify(asked) === JSON.stringify(order());
 
   /** @type {(asked: NewOrder, preview: Preview) => Child[]} */
   const describe = (asked, it) => {
-    const [free, fills] = [freeIn(paying()), roughly(it.filled) > 0];
-    const wouldTake = it.best !== null && (asked.side === "buy" ? 1 : -1) * (roughly(it.price) - roughly(it.best)) >= 0;
+    const [free, fills, atMarket] = [freeIn(it.escrow.asset), roughly(it.filled) > 0, !asked.price];
+    const isKilled = asked.timeInForce === "fok" && !fills;
     const warning =
-      (isMarket() && it.best === null && `There are no ${asked.side === "buy" ? "asks" : "bids"} to trade with.`) ||
+      (atMarket && it.best === null && `There are no ${asked.side === "buy" ? "asks" : "bids"} to trade with.`) ||
       (free !== undefined && roughly(it.escrow.amount) > roughly(free) && `It needs ${money(it.escrow)}, more than you have available.`) ||
-      (asked.timeInForce === "post_only" && wouldTake && "It would trade at once, so as post-only it would be refused.") ||
-      (it.isFarThroughBook && `The price is ${(100 * it.throughBook).toFixed(1)}% past the best.`) ||
-      (isMarket() && it.filled !== it.amount && `Only ${figure(it.filled)} is on offer within the slippage.`);
-    if (isMarket() && it.best === null) return [el("p", "warn", warning)];
+      (asked.timeInForce === "post_only" && wouldTake(asked, it) && "It would trade at once, so as post-only it would be refused.") ||
+      slipOf(asked, it) ||
+      (it.ownOffer && `It would stop at your own order at ${figure(it.ownOffer)}, and the rest would be cancelled.`) ||
+      (isKilled && "Not all of it is on offer at this price, so nothing would trade.") ||
+      (atMarket && it.filled !== it.amount && `Only ${figure(it.filled)} is on offer within the slippage.`) ||
+      (roughly(it.total) === 0 && "Nothing is on offer at this price.");
+    if (roughly(it.total) === 0) return [el("p", "warn", warning)];
     return [
       fills && fact("Trades at once", `${figure(it.filled)} at ${mean(it.average)}`),
-      isMarket() && fact("Worst price", figure(it.price)),
+      atMarket && fact("Worst price", figure(it.ownOffer ?? it.price)),
       fact(asked.side === "buy" ? "Cost" : "You receive", `${fills ? "≈ " : ""}${figure(it.total)} ${market.quote}`),
       fact(config.fee ? `Fee (${config.fee.ppm / 10_000}%)` : "Fee", config.fee ? money(it.fee) : "None"),
       warning && el("p", "warn", warning),
     ];
   };
-  const refresh = refresher(signal, {
+  const readAgain = refresher(signal, {
     async read() {
       const asked = order();
       if (!typed(amount) || asked.price === "") return { asked, parts: [] };
@@ -96,22 +87,32 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
       );
     },
     show(/** @type {{asked: NewOrder, preview?: Preview, parts: Child[]}} */ read) {
-      if (isAsTyped(read.asked)) fill(byId("preview"), ...(shown = read).parts);
+      if (isAsTyped(read.asked)) fill(figures, ...(shown = read).parts);
     },
     failed() {},
     gapMs: 60,
   });
+  /** Figures for another order go at once, however long the new ones take. */
+  const refresh = () => {
+    if (!shown || !isAsTyped(shown.asked)) ((shown = undefined), fill(figures, typed(amount) && el("p", "quiet", "Reading the book…")));
+    readAgain();
+  };
+
+  const followBook = refresher(signal, { read: async () => {}, show: refresh, failed() {}, gapMs: BOOK_GAP_MS });
+
+  /** Gives the amount in the unit that has just been chosen, as the last preview has it. */
+  const convert = () => (amount.value = asTyped((isByCost() ? shown?.preview?.escrow.amount : shown?.preview?.amount) ?? ""));
 
   const arrange = () => {
     const byCost = isMarket() && side() === "buy";
-    if (!byCost && isByCost()) [unit.value, amount.value] = ["amount", ""];
+    if (!byCost && isByCost()) ((unit.value = "amount"), convert());
     unit.disabled = !byCost;
     byId("price-field").hidden = byId("lasting-field").hidden = isMarket();
     byId("slippage-field").hidden = !isMarket();
     byId("available").textContent = money(client.account && freeIn(paying()) ? { amount: freeIn(paying()) ?? "", asset: paying() } : null);
     const text = client.account ? `${side() === "buy" ? "Buy" : "Sell"} ${market.base}` : "Use your key to trade";
     const isOpen = market.state === "open";
-    Object.assign(submit, { textContent: isOpen ? text : `This market is ${market.state}`, className: client.account ? side() : "primary", disabled: isSending || !isOpen });
+    Object.assign(submit, { textContent: isOpen ? text : `This market is ${market.state}`, className: client.account ? side() : "primary", disabled: !isOpen, ariaDisabled: String(isSending) });
     refresh();
   };
 
@@ -120,53 +121,61 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
     if (free === undefined) return;
     const available = shareOf(free, percent);
     try {
-      if (!isMarket()) refuseAmbiguous(price);
+      if (!isMarket()) refuseUnclear(price);
       amount.value = asTyped(isByCost() ? available : ((await client.previewOrder({ order: order(market.amountStep), available })).mostAmount ?? ""));
       refresh();
     } catch (error) {
-      fill(byId("preview"), el("p", "bad", typed(price) || isMarket() ? sentence(error) : "Give a price first."));
+      problem.textContent = typed(price) || isMarket() ? sentence(error) : "Give a price first.";
     }
   };
 
-  const send = async () => {
-    const asked = order();
-    if (!typed(amount) || asked.price === "") throw new Error(typed(amount) ? "give a price" : "give an amount");
-    check();
-    const atMarket = isMarket();
-    const seen = atMarket && shown?.preview?.best && isAsTyped(shown.asked) ? shown.preview : undefined;
-    const latest = await client.previewOrder({ order: asked }).catch(async (error) => {
-      if (error.code === "bad_request") throw error;
-      throw new Error("the book is out of reach, so the price cannot be checked. Nothing was sent");
-    });
-    if (atMarket && latest.best === null) throw new Error("there is nothing to trade with");
-    // A market order is signed with the worst price that was shown at the click, unless the book now gives a tighter one.
-    const hasImproved = seen && (asked.side === "buy" ? 1 : -1) * (roughly(seen.price) - roughly(latest.price)) > 0;
-    const preview = seen && !hasImproved ? seen : latest;
-    /** @type {NewOrder} */
-    const signed = atMarket ? { market: asked.market, side: asked.side, fee: asked.fee, amount: preview.amount, price: preview.price, timeInForce: "ioc" } : asked;
-    if (signal.aborted || !(await isMeant(client, asked, preview))) return;
-    const size = asked.cost ? `${market.base} for ${figure(asked.cost)} ${market.quote}` : `${figure(preview.amount)} ${market.base}`;
-    const title = `${asked.side === "buy" ? "Buy" : "Sell"} ${size} at ${atMarket ? "market" : `${figure(preview.price)} ${market.quote}`}`;
-    const wasSent = await report(client, { title, act: () => client.createOrder(signed), describe: describeOrder });
-    if (wasSent && !signal.aborted && typed(amount) === (asked.cost ?? asked.amount)) amount.value = "";
+  /** @type {(asked: NewOrder, size: string, price?: string) => string} */
+  const titleOf = ({ side }, size, price) => `${side === "buy" ? "Buy" : "Sell"} ${size} at ${price ? `${figure(price)} ${market.quote}` : "market"}`;
+
+  /**
+   * `seen` is the preview that was on the screen at the press.
+   * @type {(asked: NewOrder, seen: Preview | undefined, ask: Ask) => Promise<Ready | undefined>}
+   */
+  const prepare = async (asked, seen, ask) => {
+    let [preview, signed] = [await previewNow(client, asked), asked];
+    if (signal.aborted) throw new Error("the page changed before it was signed");
+    if (!asked.price) {
+      if (!preview) throw new Error("the book is out of reach, so a market order has no price");
+      if (preview.best === null) throw new Error("there is nothing to trade with");
+      // A market order is signed with the worst price that was shown, unless the book now gives a tighter one.
+      if (!seen?.best) {
+        if (!(await ask("Check the cost", describe(asked, preview), asked.side === "buy" ? "Buy" : "Sell"))) return;
+      } else if ((asked.side === "buy" ? 1 : -1) * (roughly(seen.price) - roughly(preview.price)) <= 0) preview = seen;
+      signed = { market: asked.market, side: asked.side, fee: asked.fee, amount: preview.amount, price: preview.ownOffer ?? preview.price, timeInForce: "ioc" };
+    }
+    if (!(await isMeant(asked, preview, ask))) return;
+    const title = preview && titleOf(asked, `${figure(preview.amount)} ${market.base}`, asked.price && preview.price);
+    return { title, act: (clientId) => client.createOrder({ ...signed, clientId }) };
   };
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (!client.account) return askForKey();
     if (isSending) return;
-    submit.disabled = isSending = true;
-    const problem = await send().then(() => "", sentence);
+    const [asked, seen] = [order(), shown && isAsTyped(shown.asked) ? shown.preview : undefined];
+    const title = titleOf(asked, asked.cost ? `${market.base} for ${figure(asked.cost)} ${market.quote}` : `${figure(asked.amount)} ${market.base}`, asked.price);
+    [isSending, problem.textContent] = [true, ""];
+    arrange();
+    try {
+      if (!typed(amount) || asked.price === "") throw new Error(typed(amount) ? "give a price" : "give an amount");
+      check();
+      const sent = await send(client, title, (ask) => prepare(asked, seen, ask));
+      if ((await sent?.ended) && form.dataset.market === market.name && isAsTyped(asked)) ((amount.value = ""), form.dispatchEvent(new Event("input")));
+    } catch (error) {
+      if (signal.aborted) notify(title, { ...describeFailure(error), isSeen: false });
+      else problem.textContent = describeFailure(error).text;
+    }
     isSending = false;
-    if (signal.aborted) return;
-    if (!problem) return arrange();
-    submit.disabled = false;
-    fill(byId("preview"), el("p", "bad", problem));
+    if (!signal.aborted) arrange();
   };
-  submit.onclick = (event) => void (event.detail > 1 && event.preventDefault());
-  form.oninput = arrange;
-  unit.onchange = () => ((amount.value = ""), arrange());
+  form.oninput = () => ((problem.textContent = ""), arrange());
+  unit.oninput = convert;
 
-  if (form.dataset.market !== market.name) price.value = amount.value = "";
+  if (form.dataset.market !== market.name) price.value = amount.value = problem.textContent = "";
   form.dataset.market = market.name;
   [price.placeholder, amount.placeholder] = [`steps of ${asTyped(market.priceStep)}`, "0"];
   byId("price-unit").textContent = market.quote;
@@ -178,7 +187,7 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
   on("book", signal, (/** @type {OrderBook} */ latest) => {
     if (!book && !price.value && document.activeElement !== price) price.value = asTyped((side() === "buy" ? latest.bids : latest.asks)[0]?.price ?? "");
     book = latest;
-    if (typed(amount)) refresh();
+    if (typed(amount)) followBook();
   });
   on("balance", signal, arrange);
   arrange();

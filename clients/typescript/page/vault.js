@@ -1,6 +1,7 @@
 // Keeps the trader's key in this browser, encrypted under a passphrase.
 
-import { fromHex, toHex } from "../src/signers.js";
+import { fromHex, signerOf, toHex } from "../src/signers.js";
+import { database } from "./database.js";
 
 /** @typedef {{key: string, owner?: string, salt: string, iv: string, sealed: string, rounds: number}} Kept */
 
@@ -16,13 +17,15 @@ async function cipherOf(passphrase, salt, iterations) {
 /** @returns {Kept | null} */
 export const kept = () => JSON.parse(localStorage.getItem("key") ?? "null");
 
-/** @type {(secret: string, passphrase: string, who: {key: string, owner?: string}) => Promise<void>} */
+/** @type {(secret: string, passphrase: string, who: {key: string, owner?: string}) => Promise<Kept>} */
 export async function keep(secret, passphrase, who) {
   const [salt = "", iv = ""] = [16, 12].map((length) => toHex(crypto.getRandomValues(new Uint8Array(length))));
   const sealed = await crypto.subtle.encrypt({ name: "AES-GCM", iv: fromHex(iv) }, await cipherOf(passphrase, salt, ROUNDS), fromHex(secret.trim()));
   if (kept()) throw new Error("this browser has been given another key meanwhile");
-  localStorage.setItem("key", JSON.stringify({ ...who, salt, iv, sealed: toHex(sealed), rounds: ROUNDS }));
+  const own = { ...who, salt, iv, sealed: toHex(sealed), rounds: ROUNDS };
+  localStorage.setItem("key", JSON.stringify(own));
   navigator.storage?.persist?.();
+  return own;
 }
 
 /** @type {(kept: Kept, passphrase: string) => Promise<string>} */
@@ -33,28 +36,28 @@ export async function secretOf({ salt, iv, sealed, rounds }, passphrase) {
   });
 }
 
-/** @type {(use: (store: IDBObjectStore) => IDBRequest) => Promise<any>} */
-function inDatabase(use) {
-  return new Promise((resolve, reject) => {
-    const opening = indexedDB.open("harbourline");
-    opening.onupgradeneeded = () => opening.result.createObjectStore("keys");
-    opening.onerror = () => reject(opening.error);
-    opening.onsuccess = () => {
-      const change = opening.result.transaction("keys", "readwrite");
-      const request = use(change.objectStore("keys"));
-      change.oncomplete = () => resolve(request.result);
-      change.onabort = () => reject(change.error);
-      opening.result.close();
-    };
-  });
+const inKeys = database("harbourline", "keys");
+
+/** Throws unless this is still the browser's key, which another tab may have removed. */
+export function requireKept(/** @type {Kept} */ own) {
+  if (kept()?.sealed !== own.sealed) throw new Error("that key has been removed from this browser meanwhile");
 }
 
-/** @returns {Promise<CryptoKeyPair | undefined>} The unexportable pair, if the trader has chosen to stay unlocked. */
-export const unlocked = () => inDatabase((store) => store.get("unlocked"));
-export const stayUnlocked = (/** @type {CryptoKeyPair} */ pair) => inDatabase((store) => store.put(pair, "unlocked"));
-export const lock = () => inDatabase((store) => store.delete("unlocked"));
+/**
+ * The key's unexportable pair, if the trader has chosen to stay unlocked.
+ * @type {(own: Kept) => Promise<CryptoKeyPair | undefined>}
+ */
+export async function unlocked({ key }) {
+  const pair = await inKeys("readonly", (store) => store.get("unlocked"));
+  return pair && (await signerOf(pair)).publicKey === key ? pair : undefined;
+}
 
-export async function forget() {
-  await lock();
+export const stayUnlocked = (/** @type {CryptoKeyPair} */ pair) => inKeys("readwrite", (store) => store.put(pair, "unlocked"));
+export const lock = () => inKeys("readwrite", (store) => store.delete("unlocked"));
+
+/** @param {Kept} own */
+export async function forget(own) {
+  requireKept(own);
   localStorage.removeItem("key");
+  await lock();
 }

@@ -65,8 +65,21 @@ export async function write(page, side, amount, price) {
   await page.fill("#amount", amount);
 }
 
-export async function place(page, ...order) {
-  await write(page, ...order);
+/**
+ * Waits until nothing is under way, and dismisses each notice. On a busy machine an answer can be late, and the
+ * page would then ask whether the next order is a new one.
+ */
+export async function acknowledge(page) {
+  await page.waitForFunction(() => {
+    for (const button of document.querySelectorAll(".notice [aria-label=Dismiss]")) button.click();
+    return !document.querySelector(".notice, #submit[aria-disabled=true]");
+  });
+}
+
+export async function place(page, side, amount, price) {
+  await acknowledge(page);
+  await write(page, side, amount, price);
+  if (!price) await shows(page, "#preview", "Worst price");
   await page.click("#submit");
 }
 
@@ -75,6 +88,21 @@ export async function saved(page, name, within) {
   const [download] = await Promise.all([page.waitForEvent("download"), press(page, name, within)]);
   return readFileSync(await download.path(), "utf8");
 }
+
+/** Enters a payment in EUR and confirms it. With no `to` it is a withdrawal. */
+export async function pay(page, amount, { to, reference = "", confirms = true } = {}) {
+  await tab(page, "Funds");
+  await press(page, to ? "Send" : "Withdraw", "#funds tr:has-text('EUR')");
+  const form = page.locator("dialog");
+  if (to) await form.getByLabel("To account").fill(to);
+  await form.getByLabel("Amount", { exact: true }).fill(amount);
+  await form.getByLabel("Reference").fill(reference);
+  await press(page, "Review", "dialog");
+  if (confirms) await answer(page, "Confirm");
+}
+
+/** Presses a button of a dialog that may have yet to open. */
+export const answer = (page, name) => page.locator("dialog").getByRole("button", { name, exact: true }).last().click();
 
 export async function importKey(page, secret, { stays = true } = {}) {
   await page.click("#account");

@@ -9,6 +9,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
+import { createServer as createTlsServer } from "node:tls";
 
 const PROGRAM = process.env.HARBOURLINE;
 
@@ -74,6 +75,27 @@ export class Dev extends Network {
     const tasks = `/proc/${this.process.pid}/task`;
     const children = readdirSync(tasks).flatMap((task) => readFileSync(`${tasks}/${task}/children`, "utf8").match(/\d+/g) ?? []);
     for (const peer of peers) process.kill(Number(children.find((pid) => readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(`/${peer}.toml`))), signal);
+  }
+
+  /** Needs `--allow-faults`. */
+  async inject(peer, fault) {
+    // A socket's path is short, so it is given from its own folder.
+    const here = process.cwd();
+    process.chdir(join(this.dir, `net/peers/${peer}`));
+    const admin = connect("admin.sock");
+    process.chdir(here);
+    admin.write(`${JSON.stringify({ inject: fault })}\n`);
+    assert.match(String(await once(admin, "data")), /Ok/);
+    admin.destroy();
+  }
+
+  /** Cuts these peers off from all others, but not from clients, until the function that it gives is called. */
+  async partition(context, peers) {
+    const others = this.urls.map((_, at) => at).filter((it) => !peers.includes(it));
+    const filter = (filter) => Promise.all(peers.map((peer) => this.inject(peer, { filter })));
+    await filter({ deaf_to: others, mute_to: others });
+    context.after(() => filter({}));
+    return () => filter({});
   }
 
   /** Freezes peers until the function that it returns is called, or the test ends. */
@@ -157,10 +179,10 @@ export class Founded extends Network {
   }
 }
 
-/** Passes bytes to a broker and back, but drops those of a direction that is `cut`. */
-export async function relay(context, url) {
+/** Passes bytes to a broker and back, but drops those of a direction that is `cut`. With `tls` it is an HTTPS proxy. */
+export async function relay(context, url, tls) {
   const [cut, sockets, { hostname, port }] = [{ up: false, down: false }, new Set(), new URL(url)];
-  const server = createServer({ noDelay: true }, (near) => {
+  const server = (tls ? createTlsServer : createServer)({ noDelay: true, ...tls }, (near) => {
     const far = connect({ host: hostname, port, noDelay: true });
     for (const [from, to, way] of [[near, far, "up"], [far, near, "down"]]) {
       sockets.add(from);
@@ -170,5 +192,5 @@ export async function relay(context, url) {
   await once(server.listen(0, "127.0.0.1"), "listening");
   const hangUp = () => sockets.forEach((socket) => socket.destroy());
   context.after(() => (hangUp(), server.close()));
-  return { url: `http://127.0.0.1:${server.address().port}`, cut, mend: () => (hangUp(), Object.assign(cut, { up: false, down: false })) };
+  return { url: `http${tls ? "s" : ""}://127.0.0.1:${server.address().port}`, cut, mend: () => (hangUp(), Object.assign(cut, { up: false, down: false })) };
 }

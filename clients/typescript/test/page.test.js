@@ -1,38 +1,11 @@
 // The page in a real browser: as `harbourline dev` serves it, and as a firm publishes it.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { DESKTOP, PHONE, importKey, launch, open, photograph, place, press, publish, saved, shows, tab, write } from "./browser.js";
-import { clientOf, harbourline } from "./installed.js";
-import { Dev, relay, until } from "./networks.js";
-
-const [net, browser] = await Promise.all([Dev.start(), launch()]);
-after(() => Promise.all([browser.close(), net.close()]));
-
-const market = "BTC/EUR";
-const notice = (page, text) => shows(page, ".notice", text);
-const rows = (page, id) => page.locator(`#${id} tbody tr`);
-const tradesOf = async (client) => (await client.fetchMyTrades({ market })).trades.length;
-
-/** Alice quotes afresh, 0.1 at each of twenty prices a side around 60,000. */
-async function quote(context) {
-  const alice = await clientOf(context, net, net.secret("alice"), { brokers: net.urls.slice(1, 4) });
-  await alice.cancelAllOrders();
-  const ladder = (side, step) => Array.from({ length: 20 }, (_, at) => ({ market, side, amount: "0.1", price: String(60_000 + step * (at + 1)) }));
-  await alice.createOrders({ orders: [...ladder("sell", 10), ...ladder("buy", -10)] });
-  return alice;
-}
-
-/** A published page on which a new customer with 1 BTC and 100,000 EUR is unlocked, and that customer's own client. */
-async function customer(context, { brokers = net.urls.slice(1, 4), device, config } = {}) {
-  const secret = harbourline.newSecret();
-  const [bank, client] = await Promise.all([net.secret("carol"), secret].map((it) => clientOf(context, net, it, { brokers: net.urls.slice(1, 4) })));
-  await Promise.all([["BTC", "1"], ["EUR", "100000"]].map(([asset, amount]) => bank.transfer({ asset, amount, to: client.account })));
-  const page = await open(context, browser, await publish(context, net.genesis, { brokers, ...config }), device);
-  await importKey(page, secret);
-  await shows(page, "#available", /100.000.00 EUR/);
-  return { page, client };
-}
+import { test } from "node:test";
+import { DESKTOP, PHONE, acknowledge, answer, open, photograph, place, press, publish, saved, shows, tab, write } from "./browser.js";
+import { browser, customer, market, net, notice, quote, rows, tradesOf } from "./desk.js";
+import { clientOf } from "./installed.js";
+import { relay, until } from "./networks.js";
 
 test("a newcomer trades on the page that dev serves, which needs no WebAssembly", async (context) => {
   const page = await open(context, browser, net.page);
@@ -94,7 +67,7 @@ test("a key is made, backed up, locked, unlocked and removed, and is never store
   await page.getByLabel("Amount", { exact: true }).last().fill("50");
   await page.getByLabel("Reference").fill("=IBAN <b>1</b>");
   await press(page, "Review", "dialog");
-  await press(page, "Confirm", "dialog");
+  await answer(page, "Confirm");
   await shows(page, "#available", "200.00 EUR");
   await tab(page, "Statement");
   await shows(page, "#statement", "=IBAN <b>1</b>");
@@ -134,7 +107,7 @@ test("a mistyped price is queried, a double click acts once, and a post-only ord
   await page.click("#submit");
   await page.locator(".notice:not(.waiting)").waitFor();
   assert.equal(await tradesOf(client), 0);
-  await page.locator("#submit:enabled").waitFor();
+  await acknowledge(page);
   await write(page, "buy", "0.01", "60010");
   await page.selectOption("#lasting", "gtc");
   await page.dblclick("#submit", { delay: 60 });
@@ -147,9 +120,12 @@ test("where a comma marks decimals, a point that may mark thousands is refused",
   const { page, client } = await customer(context, { device: { ...DESKTOP, locale: "de-DE" } });
   await place(page, "buy", "0,5", "50.000");
   await shows(page, "#preview", "write 50000 or 50,000");
+  await place(page, "buy", "0,5", "1.000,50");
+  await shows(page, "#problem", "write it like 1000,50");
   assert.deepEqual((await client.fetchOpenOrders()).orders, []);
   await place(page, "sell", "1,000", "70000");
   await rows(page, "open").waitFor();
+  await acknowledge(page);
   // What the page fills in itself is never in doubt.
   await press(page, "Edit", "#open");
   await page.locator("dialog").getByLabel("Price").fill("71000");
@@ -159,44 +135,54 @@ test("where a comma marks decimals, a point that may mark thousands is refused",
   await client.cancelAllOrders();
 });
 
+/** Takes a buy at 70,000 as far as the page's question about that price. Nothing more is read before it is signed. */
+async function askedAbout(page, amount) {
+  await place(page, "buy", amount, "70000");
+  await shows(page, "dialog", "Check the price");
+  return () => answer(page, "Buy anyway");
+}
+
 test("after a lost answer and a reload the page says what became of the order, and asks before another", async (context) => {
   await quote(context);
   const link = await relay(context, net.urls[1]);
   const { page, client } = await customer(context, { brokers: [link.url] });
   await place(page, "buy", "0.01", "60010");
   await notice(page, "Filled 0.010");
+  let goOn = await askedAbout(page, "0.02");
   link.cut.down = true;
-  await place(page, "buy", "0.02", "60010");
+  await goOn();
   await until("it has run", async () => (await tradesOf(client)) === 2);
   await page.reload();
-  await notice(page, /Earlier: buy 0.020 BTC\/EUR at 60010.*It may have run/);
+  await notice(page, /Buy 0.020 BTC at 70,000.*It may have run/);
   link.mend();
   await notice(page, "Filled 0.020 at 60,010");
   await page.reload();
   await notice(page, "Filled 0.020 at 60,010");
-  await place(page, "buy", "0.02", "60010");
+  await write(page, "buy", "0.02", "60010");
+  await page.click("#submit");
   await shows(page, "dialog", "Filled 0.020");
   await press(page, "Back", "dialog");
-  await press(page, "Dismiss");
 
+  goOn = await askedAbout(page, "0.03");
   link.cut.up = true;
-  await place(page, "buy", "0.03", "60010");
+  await goOn();
   await page.waitForFunction(() => JSON.stringify(localStorage).includes("buy 0.030"));
   await page.reload();
   link.mend();
-  await notice(page, /buy 0.030.*It never ran/);
+  await notice(page, /Buy 0.030.*(It never ran|closed before it was signed)/);
   assert.equal(await tradesOf(client), 2);
 });
 
 test("while a group is down the page says so, cancels elsewhere, and follows an order to its end", async (context) => {
   await quote(context);
-  const { page, client } = await customer(context);
+  const { page, client } = await customer(context, { brokers: net.urls.slice(1, 4) });
   await place(page, "buy", "0.01", "50000");
   await notice(page, "went into the book");
   await client.createOrder({ market: "GOLD/BTC", side: "buy", amount: "1", price: "0.001" });
   await shows(page, "#open", "GOLD/BTC");
+  const goOn = await askedAbout(page, "0.02");
   const thaw = net.freeze(context, [6, 7]);
-  await place(page, "buy", "0.02", "60010");
+  await goOn();
   await notice(page, "It may have run, or may yet");
   await shows(page, "#connection", "Not current");
   await press(page, /^Cancel buy 1/);
@@ -231,8 +217,9 @@ test("a market order keeps to the worst price that was shown, though the book mo
   const { page, client } = await customer(context, { brokers: [link.url] });
   await place(page, "buy", "0.01", "60010");
   await notice(page, "Filled 0.010");
+  const goOn = await askedAbout(page, "0.02");
   link.cut.down = true;
-  await place(page, "buy", "0.02", "60010");
+  await goOn();
   await until("it has run", async () => (await tradesOf(client)) === 2);
   await page.reload();
   link.mend();
@@ -273,10 +260,11 @@ test("Back stops an edit that still waits for the book", async (context) => {
   await page.locator("dialog").getByLabel("Price").fill("1950");
   const thaw = net.freeze(context, [10, 11]);
   await press(page, "Change the order", "dialog");
+  await notice(page, "Change to");
   await press(page, "Back", "dialog");
   thaw();
   await client.fetchOrderBook({ market: "GOLD/EUR" });
-  await assert.rejects(page.locator(".notice", { hasText: "Change to" }).waitFor({ timeout: 6000 }), { name: "TimeoutError" });
+  await until("the edit has left the outbox", async () => (await page.locator(".notice").count()) === 0);
   assert.deepEqual((await client.fetchOpenOrders()).orders.map((it) => it.id), [id]);
   await client.cancelAllOrders();
 });
@@ -314,17 +302,24 @@ test("a customer trades, edits and cancels on a published page, while its broker
   await notice(page, "Filled 0.150 at 60,013.333, for a fee of 18.00 EUR");
 
   net.signal([0], "SIGKILL");
+  await write(page, "buy", "0.01");
+  await shows(page, "#preview", "0.010 at 60,020");
   await page.selectOption("#amount-unit", "cost");
+  assert.equal(await page.inputValue("#amount"), "607.41");
   await page.fill("#amount", "1000");
+  await shows(page, "#preview", "0.016 at 60,020");
+  await acknowledge(page);
   await page.click("#submit");
   await notice(page, "Filled 0.016 at 60,020");
   await write(page, "sell", "", "61000");
   await shows(page, "#available", "1.16600000 BTC");
   await press(page, "Max");
-  await until("max leaves the fee", async () => (await page.inputValue("#amount")) === "1.163");
+  await until("max leaves only the fee", async () => (await page.inputValue("#amount")) === "1.164");
+  await acknowledge(page);
   await page.click("#submit");
-  await notice(page, "1.163 went into the book");
+  await notice(page, "1.164 went into the book");
   for (const [label, value, outcome] of [["Amount", "0.5", "Its size is now 0.500"], ["Price", "60500", "0.500 went into the book"]]) {
+    await acknowledge(page);
     await press(page, "Edit", "#open");
     await page.locator("dialog").getByLabel(label).fill(value);
     await press(page, "Change the order", "dialog");

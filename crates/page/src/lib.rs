@@ -23,9 +23,10 @@ macro_rules! files {
 
 const FILES: &[(&str, &str)] = files! {
     "src": "client.js" "common.js" "connection.js" "errors.js" "index.js" "signers.js" "stores.js";
-    "page": "account.js" "book.js" "chart.js" "dom.js" "fill.js" "funds.js" "history.js" "icon.svg"
-        "index.html" "live.js" "main.js" "network.js" "notices.js" "orders.js" "style.css" "tape.js"
-        "ticket.js" "vault.js" "vendor/charts.js";
+    "page": "account.js" "book.js" "chart.js" "database.js" "dom.js" "fill.js" "funds.js" "guard.js"
+        "history.js" "icon.svg" "index.html" "live.js" "main.js" "network.js" "notices.js" "orders.js"
+        "outbox.js" "outcomes.js" "sending.js" "style.css" "tape.js" "ticket.js" "vault.js"
+        "vendor/charts.js";
 };
 
 const CONFIG: &str = r#"{"ownProgram": true}"#;
