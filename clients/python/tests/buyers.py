@@ -123,7 +123,7 @@ async def page(dev: Dev) -> AsyncIterator[Buy]:
         return tab.locator(selector, has_text=re.compile(pattern))
 
     async def bid(price: str) -> None:
-        # The page asks before another order while one is under way, or a slow one's notice is unread.
+        # The page asks first if an order is under way, or a slow one's notice is unread.
         await tab.locator(".notice.waiting").first.wait_for(state="detached")
         await tab.get_by_label("Dismiss").evaluate_all("all => all.forEach((it) => it.click())")
         await tab.fill("#price", price)
