@@ -89,11 +89,14 @@ test("a key that stays unlocked is not shown as locked", async (context) => {
   await shows(other, "#account", name);
 });
 
-test("a key is not taken for granted when it is not", async (context) => {
+test("an account is not taken for a secret key, nor a key for granted when it is not", async (context) => {
   const [page, alice] = [await visit(context), await clientOf(context, net, net.secret("alice"))];
-  await enterKey(page, harbourline.newSecret(), alice.account);
-  await shows(page, "dialog [role=alert]", "has granted this key nothing");
-  assert.equal(await page.evaluate(() => localStorage.getItem("key")), null);
+  for (const [secret, owner, why] of [[alice.account, "", "is an account"], [harbourline.newSecret(), alice.account, "has granted this key nothing"]]) {
+    await enterKey(page, secret, owner);
+    await shows(page, "dialog [role=alert]", why);
+    assert.equal(await page.evaluate(() => localStorage.getItem("key")), null);
+    await answer(page, "Back");
+  }
 });
 
 test("a statement is read at its download, and leaves out only the assets that cannot be read", async (context) => {

@@ -2,27 +2,22 @@
 
 use crate::failure::{Code, Failure, Result, bad};
 use crate::units::Units;
-use harbourline_client::{
-    Book, Client, Error, Options, PerGroup, Reply, SavedCertificate, Trader, rt,
-};
+use harbourline_client::{Client, Error, Options, PerGroup, Reply, SavedCertificate, Trader, rt};
 use harbourline_types::{
     Account, ActionId, ClientId, Fetch, Genesis, GroupId, Height, MarketId, MarketState, Millis,
     Order, Reason, Select, Side,
 };
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::OnceCell;
 
 /// Orders whose markets and terms are remembered, so that a cancel's sizes and an edit need no read.
 const ORDERS_KEPT: usize = 65_536;
 const TIMES_KEPT: usize = 256;
 
 type Times = BTreeMap<(Height, GroupId), Arc<OnceCell<Millis>>>;
-
-/// A book that a stream keeps current. It is `None` until the first snapshot.
-pub type LiveBook = watch::Receiver<Option<Result<Book>>>;
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
@@ -54,24 +49,13 @@ pub struct Shared {
     times: Mutex<Times>,
     /// Whether the assets or markets may have changed since the host was last told.
     has_news: AtomicBool,
-    pub books: Mutex<HashMap<MarketId, Weak<LiveBook>>>,
 }
 
 impl Shared {
     pub fn new(genesis: Arc<Genesis>) -> Shared {
-        let (units, confirmed, markets_of_orders, terms, owners, times, has_news, books) =
+        let (units, confirmed, markets_of_orders, terms, owners, times, has_news) =
             Default::default();
-        Shared {
-            genesis,
-            units,
-            confirmed,
-            markets_of_orders,
-            terms,
-            owners,
-            times,
-            has_news,
-            books,
-        }
+        Shared { genesis, units, confirmed, markets_of_orders, terms, owners, times, has_news }
     }
 
     pub fn units(&self, market: MarketId) -> Result<Arc<Units>> {

@@ -1,6 +1,6 @@
 //! What anyone may read: the network, its markets and their books.
 
-use crate::context::{Context, LiveBook, lock};
+use crate::context::Context;
 use crate::failure::{Code, Failure, Result, bad};
 use crate::shapes::{InAssets, Nothing, Side, texts, word};
 use crate::table::Stream;
@@ -259,8 +259,6 @@ pub async fn watch_order_book(
 ) -> Result<Stream<OrderBook>> {
     let (depth, units) = (page_size(limit)? as usize, cx.look_up(&market, None).await?);
     let (mut watch, (sender, live)) = (cx.client.watch_book(units.id)?, watch::channel(None));
-    let shared: Arc<LiveBook> = Arc::new(live.clone());
-    lock(&cx.books).insert(units.id, Arc::downgrade(&shared));
     let (mut task, cx, of) = (rt::JoinSet::new(), cx.clone(), units.clone());
     task.spawn(async move {
         let follow = async {
@@ -283,13 +281,14 @@ pub async fn watch_order_book(
         let failure = tokio::select! { it = follow => { let Err::<std::convert::Infallible, Failure>(it) = it; it } it = replaced(&cx, &of) => it };
         sender.send_replace(Some(Err(failure)));
     });
-    let next = move |(mut live, kept): (LiveBook, _)| {
-        let units = units.clone();
-        async move {
-            live.changed().await.ok()?;
-            let book = live.borrow_and_update().clone()?;
-            Some((book.map(|it| show_book(&units, &it, depth)), (live, kept)))
-        }
-    };
-    Ok(stream::unfold((live, (task, shared)), next).boxed())
+    let next =
+        move |(mut live, kept): (watch::Receiver<Option<Result<harbourline_client::Book>>>, _)| {
+            let units = units.clone();
+            async move {
+                live.changed().await.ok()?;
+                let book = live.borrow_and_update().clone()?;
+                Some((book.map(|it| show_book(&units, &it, depth)), (live, kept)))
+            }
+        };
+    Ok(stream::unfold((live, task), next).boxed())
 }
