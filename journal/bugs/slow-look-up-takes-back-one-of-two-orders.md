@@ -1,17 +1,19 @@
 # A cancel by a shared client id changed one of two orders, if a look-up was slow
 
-**Partly fixed:** not if one of the two groups is out of the client's reach.
+**Partly fixed:** not if the client can read neither group.
 
-**Found by** a tester, by reading. A broker that holds one group's read for 3.5 s shows it.
+**Found by** a tester, by reading, and then with `record8-shared-client-id-cancels-one-side` and `door8-cancel-by-shared-client-id-ends-one-order`.
 
 **How it showed.** A bid and an ask had one client id. The cancel closed one, where it should [change neither](one-name-takes-back-two-orders.md).
 
 **Cause.** A group that had not answered in 1 s was taken to have no such order.
 
-**Fix.** While two orders are possible, the client waits for each group until that counts as out of reach, which takes 9 s. It still goes on after 1 s if the group that has answered has none. A cancel with no market does the same for the market of the order that it finds.
+**Fix.** While two orders are possible, the client waits for each group until that counts as out of reach, which takes 9 s. If the other has the order, the call then fails and names it. Our first fix cancelled it then, which only moved the fault to 9 s. It still goes on after 1 s if the group that has answered has none. A cancel with no market does the same for the market of the order that it finds.
 
-**Open** if a group gives no word in that time, or brokers refuse the read. Only that group knows, so the choice is to cancel in the other or to refuse. We cancel, since a refusal would stop every cancel by client id in an outage, to spare an id that is seldom shared. The expected failure is Python's `test_known_issue_a_silent_group_may_have_an_order_of_the_same_name`.
+A cancel whose outcome in one group is unknown is also no longer called "not sent" because the next group was out of reach. And a batch's cancel by client id, which named no group and always failed, now goes the same way as any other.
 
-**Cost.** While a market's other group is down, a cancel by client id waits 9 s, where it waited 1 s. Nothing can trade there meanwhile. If both reads are slow, it waits for the first. A cancel by the order's own id reads nothing.
+**Open** if brokers refuse the reads, as in an overload, or the key may not read. The choice is then to cancel blind or to refuse. We cancel, since brokers shed reads so that cancels get through, and an id is seldom shared. The expected failure is Python's `test_known_issue_a_cancel_that_can_read_nothing_changes_one_of_two_orders`.
 
-**Test.** Python's `test_a_slow_group_is_not_taken_to_have_no_such_order`.
+**Cost.** While a market's other group is down, a cancel by client id fails after 9 s, where it succeeded after 1 s. Nothing can trade there meanwhile. A cancel by the order's own id reads nothing.
+
+**Tests.** Python's `test_a_slow_group_is_not_taken_to_have_no_such_order` and `test_nor_is_a_silent_group`, and JavaScript's "a batch cancels by client id".

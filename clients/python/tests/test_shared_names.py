@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 from conftest import NewTrader
-from liar import Call, Liar, after, silence
+from liar import Call, Liar, after, denying, silence
 
 import harbourline as hl
 
@@ -66,15 +66,26 @@ async def test_an_order_that_still_waits_for_its_price_is_taken_back_by_its_clie
     assert (await client.create_order(MARKET, "market", "buy", 1, client_id="b")).filled == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-async def test_known_issue_a_silent_group_may_have_an_order_of_the_same_name(
-    trader: NewTrader, liar: Liar
-) -> None:
+async def test_nor_is_a_silent_group(trader: NewTrader, liar: Liar) -> None:
     client = await trader([liar.url], timeout=3)
     bid = await client.create_order(MARKET, "limit", "buy", 1, 900, client_id="1")
-    await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
+    ask = await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
     silent = int(bid.id.split("-")[0])
     liar.instead["Orders"] = lambda it: silence(it) if it.group == silent else it.relay()
+    with pytest.raises(hl.Unavailable, match=ask.id):
+        await client.cancel_order_by_client_id("1", MARKET)
+    liar.heal()
+    assert len(await client.fetch_open_orders()) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+async def test_known_issue_a_cancel_that_can_read_nothing_changes_one_of_two_orders(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url])
+    await client.create_order(MARKET, "limit", "buy", 1, 900, client_id="1")
+    await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
+    liar.instead["Orders"] = denying("overloaded")
     with suppress(hl.HarbourlineError):
         await client.cancel_order_by_client_id("1", MARKET)
     liar.heal()

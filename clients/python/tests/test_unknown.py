@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from conftest import NewTrader
+from conftest import Dev, NewTrader
 from liar import Liar, silence
 
 import harbourline as hl
@@ -44,3 +44,15 @@ async def test_a_retry_that_is_not_sent_does_not_advise_signing_anew(
     with pytest.raises(hl.OutcomeUnknown, match="may have run") as retry:
         await client.edit_order(placing.value.id, MARKET, "limit", "buy", 1, 30, client_id="edit")
     assert "try again" not in str(retry.value)
+
+
+async def test_a_reduction_is_not_called_a_cancel_while_reads_are_slow(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    maker = await trader()
+    await maker.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="ask")
+    liar.instead["Fate"] = silence
+    async with hl.Client(dev.network, [liar.url], maker._key) as restarted:
+        assert isinstance(
+            await restarted.reduce_order_by_client_id("ask", MARKET, "0.4"), hl.Reduction
+        )

@@ -161,6 +161,13 @@ test("orders are edited, reduced and cancelled, and history lists each as it end
   await until("the switch fires", async () => (await maker.fetchOpenOrders()).orders.length === 0);
 });
 
+test("a batch cancels by client id", async (context) => {
+  const maker = await clientOf(context, net, net.secret("carol"));
+  const { id } = await maker.createOrder({ market, side: "buy", amount: "0.1", price: "10", clientId: "in-a-batch" });
+  const [told] = await maker.batch({ actions: [{ cancelOrderByClientId: { market, clientId: "in-a-batch" } }] });
+  assert.equal(told.answer?.order, id, told.error?.message);
+});
+
 test("a started order ends with a later cancel-all, and may run though its client has closed", async (context) => {
   const [maker] = await traders(context, 1);
   const stopped = maker.startOrder(sell("0.1", "71000"));

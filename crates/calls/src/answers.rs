@@ -244,6 +244,7 @@ impl Context {
                 self.taken_back(answered, order, [Some(filled), Some(released), None]).await
             }
             Effect::Reduced { order, size, filled, released } => {
+                self.learn_market(answer, order).await?;
                 self.taken_back(answered, order, [filled, released, size].map(Some)).await
             }
             Effect::NothingToCancel { order } => self.taken_back(answered, order, [None; 3]).await,
@@ -292,6 +293,26 @@ impl Context {
         // The order has run, so no failure may take the place of its answer, or hold that up for long.
         let read = self.manner.dates_orders.then(|| self.time_of(at, true))?;
         client::rt::timeout(std::time::Duration::from_secs(3), read).await.ok()?.ok()
+    }
+
+    /// A reduction with no `amount` would read as a cancel, so its answer needs its order's market.
+    async fn learn_market(&self, reduction: &client::Answer, order: ActionId) -> Result<()> {
+        let signed = reduction.facts.signed.as_ref().and_then(|it| it.action.reduction());
+        let mut market = self.market_of(order).or(signed.map(|(market, _)| market));
+        if market.is_none() {
+            market = self.client.market_of(order).await.ok().flatten();
+        }
+        if market.is_none() {
+            let placed = self.client.order_as_signed(order).await.ok().flatten();
+            market = placed.map(|it| it.limit.market);
+        }
+        let why = || format!("{order} was reduced and left open, but its market is not known");
+        let market = market.filter(|it| self.units(*it).is_ok());
+        self.note_order(
+            order,
+            market.ok_or_else(|| Code::Pruned.because(why()).about(reduction.id, true))?,
+        );
+        Ok(())
     }
 
     async fn taken_back(

@@ -1,6 +1,6 @@
 //! Several actions in one call. Each succeeds or fails by itself, and one group's run in order.
 
-use crate::answers::Outcome;
+use crate::answers::{Answer, Outcome};
 use crate::context::{Context, parse, parse_some};
 use crate::edits::{OrderEdit, Reduction};
 use crate::failure::{Code, Failure, Result};
@@ -106,21 +106,31 @@ pub async fn batch(cx: &Context, Batch { actions: steps }: Batch) -> Result<Vec<
     let prepared = Vec::from_iter(entries.iter().map(|it| it.action.clone()));
     let is_together = rt::timeout(TOGETHER_FOR, join_all(prepared)).await.is_ok();
     let mut lanes = BTreeMap::<_, Vec<Entry>>::new();
+    let mut by_name = Vec::new();
     for entry in entries {
         let is_ready_cancel = match entry.action.peek() {
             Some(Err(failure)) if failure.code == Code::BadRequest => return Err(failure.clone()),
             Some(Ok((action, _))) => action.is_protective(),
             _ => false,
         };
+        if let Step::CancelOrderByClientId(named) = entry.step {
+            by_name.push(cancel_by_name(cx, named).map(move |it| (entry.position, it)));
+            continue;
+        }
         let lane = (!is_together).then(|| (entry.step.group(cx), is_ready_cancel));
         lanes.entry(lane).or_default().push(entry);
     }
-    let mut all = Vec::new();
-    for lane in join_all(Vec::from_iter(lanes.into_values().map(|lane| send(cx, lane)))).await {
-        all.extend(lane);
-    }
+    let lanes = Vec::from_iter(lanes.into_values().map(|lane| send(cx, lane)));
+    let (lanes, mut all) = tokio::join!(join_all(lanes), join_all(by_name));
+    all.extend(lanes.into_iter().flatten());
     all.sort_by_key(|(position, _)| *position);
     Ok(all.into_iter().map(|(_, outcome)| outcome).collect())
+}
+
+/// It must first learn which group has its order, so it shares no request.
+async fn cancel_by_name(cx: &Context, named: &ByClientId) -> Outcome {
+    let result = Box::pin(crate::names::cancel_by_client_id(cx, named.clone())).await;
+    result.map_or_else(Outcome::Error, |it| Outcome::Answer(Answer::TakenBack(it)))
 }
 
 async fn send(cx: &Context, lane: Vec<Entry<'_>>) -> Vec<(usize, Outcome)> {

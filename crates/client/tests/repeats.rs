@@ -443,3 +443,15 @@ async fn history_shows_a_transfer_that_was_paid_under_an_id_that_only_looks_the_
     assert_eq!((again.id, again.is_repeat), (first.id, true));
     assert!(!pay("sepa 2").await.unwrap().is_repeat);
 }
+
+#[tokio::test]
+async fn a_first_try_that_was_pending_is_not_said_to_have_run_once_its_answer_is_pruned() {
+    let served = Served::start(Manner::Honest).await;
+    let trader = Trader::new(fixture::trader_key(0));
+    let retry = served.client.act(&trader, order(Ioc), Options::default()).await.unwrap();
+    let (id, owner, fate) = (retry.id, trader.account(), Fate::Pending { in_doubt: false });
+    let first = ActionId::new(id.group, 1, &owner, 1);
+    let pending = Duplicate { id, owner, first, same: true, fate, first_action: None };
+    let told = served.client.answer_to_retry(&retry, &pending).await;
+    assert!(matches!(told, Err(Error::Delayed { delay: Delay::Pruned, .. })), "{told:?}");
+}

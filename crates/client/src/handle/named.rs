@@ -209,6 +209,12 @@ impl Client {
             Err(Error::Refused { reason: Reason::UnknownClientId, .. }) => 0,
             _ if has_missed(result) => 1,
             Err(Error::Refused { .. }) => 2,
+            Err(
+                Error::Unresolved(_)
+                | Error::Delayed { .. }
+                | Error::Overloaded { .. }
+                | Error::Conflict(_),
+            ) => 4,
             _ => 3,
         };
         others.into_iter().max_by_key(telling).unwrap_or(Err(Error::Closed))
@@ -259,21 +265,27 @@ impl Client {
                 Reading::Orders(orders) => Some(orders.into_iter().map(|order| order.open)),
                 _ => None,
             });
-            let mut orders = read.await.ok()?.value;
-            Some(orders.find(|order| is_meant(order.limit)).map(|order| order.id))
+            let mut orders = read.await?.value;
+            Ok::<_, Error>(orders.find(|order| is_meant(order.limit)).map(|order| order.id))
         };
-        let after = async |first, second| match first {
-            Some(None) => timeout(LOOK_WITHIN, second).await.ok().flatten(),
-            _ => second.await,
+        let after = async |has_none: bool, second| match has_none {
+            true => timeout(LOOK_WITHIN, second).await.unwrap_or(Err(Error::Timeout)),
+            false => second.await,
         };
         let (mut in_base, mut in_quote) = (pin!(held_in(base)), pin!(held_in(quote)));
         let found = tokio::select! {
-            ask = &mut in_base => (ask, after(ask, in_quote).await),
-            bid = &mut in_quote => (after(bid, in_base).await, bid),
+            ask = &mut in_base => (ask.clone(), after(matches!(ask, Ok(None)), in_quote).await),
+            bid = &mut in_quote => (after(matches!(bid, Ok(None)), in_base).await, bid),
         };
+        // A key that may not read can still cancel, and brokers shed reads before cancels.
+        let is_denied = |error: &Error| matches!(error, Error::Unserved(_) | Error::Unconfirmed);
         match found {
-            (Some(Some(ask)), Some(Some(bid))) => Err(Error::TwoOrders { ask, bid }),
-            (_, Some(Some(_))) | (None, Some(None)) => Ok(vec![quote, base]),
+            (Ok(Some(ask)), Ok(Some(bid))) => Err(Error::TwoOrders { ask, bid }),
+            (Ok(Some(id)), Err(why)) | (Err(why), Ok(Some(id))) if !why.is_private() => {
+                Err(Error::MayBeTwoOrders(id))
+            }
+            (Err(one), Err(other)) if !is_denied(&one) && !is_denied(&other) => Err(one),
+            (_, Ok(Some(_))) | (Err(_), Ok(None)) => Ok(vec![quote, base]),
             _ => Ok(vec![base, quote]),
         }
     }
