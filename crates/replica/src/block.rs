@@ -52,18 +52,19 @@ impl Halves {
 }
 
 /// From the lowest bit: whether a block's author wants it committed, since it has inputs or a timer
-/// is due; three bits that name the rules, because rounds start again under new ones (V1); an unused bit;
+/// is due; four bits that name the rules, because rounds start again under new ones (V1);
 /// whether the author would have the next round only vote; and the block's role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work(pub(crate) u8);
 
 impl Work {
     const WANTED: u8 = 1;
-    const RULES: u8 = 0b1110;
+    const RULES: u8 = 0b1_1110;
     const BARE_VOTES: u8 = 1 << 5;
 
     /// For a block that stands and votes.
     pub fn new(is_wanted: bool) -> Work {
+        const { assert!(Rules::NEWEST.0 - 1 <= Work::RULES >> 1, "the rules need another bit") };
         Work((Rules::NEWEST.0 - 1) << 1 | u8::from(is_wanted))
     }
 
