@@ -70,13 +70,12 @@ test("of two tabs that were opened in an outage and can sign nothing yet, the se
   const thaw = net.freeze(context, EUR);
   await page.reload();
   const other = await another(page);
+  // The first gives up after some seconds, so little is left to do once it is confirmed.
+  await pay(other, "100", { confirms: false });
+  await shows(other, "dialog", "Withdraw 100 EUR?");
   await pay(page, "100");
   await notice(page, "Withdraw 100 EUR");
-  await pay(other, "100");
-  await isAsked(other, "Withdraw 100 EUR");
-  await leave(other);
-  await write(other, "sell", "0.1", "60000");
-  await other.click("#submit");
+  await answer(other, "Confirm");
   await isAsked(other, "Withdraw 100 EUR");
   await leave(other);
   thaw();

@@ -287,6 +287,7 @@ test("on a phone everything fits, and an order is placed and cancelled", async (
   net.run("cancel-all --key net/setup/alice.key");
   net.run("sell BTC/EUR 0.02 59970 --key net/setup/bob.key");
   await notice(page, "You bought 0.020 BTC at 59,970 EUR");
+  await acknowledge(page);
   await cancel.tap();
   await notice(page, "Cancelled. 0.020 had filled.");
 });
