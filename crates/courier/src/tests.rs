@@ -1,5 +1,7 @@
 //! Two ends on a made-up clock, with a line between them that loses, delays and queues.
 
+mod changes;
+
 use super::*;
 use proptest::prelude::*;
 use rand::{Rng, RngCore, SeedableRng};
@@ -22,6 +24,9 @@ struct Line {
     largest: Option<usize>,
     /// Bytes a second from the first end, and the longest wait for them.
     narrows: Option<(f64, Duration)>,
+    /// What the route adds to each way, and the most that is added at random to a datagram.
+    detour: Duration,
+    jitter: Duration,
 }
 
 struct End {
@@ -74,7 +79,7 @@ impl World {
     }
 
     fn launch(&mut self, from: usize, datagram: &[u8]) {
-        let Line { loss, copies, late, blocked, largest, narrows, .. } = self.line;
+        let Line { loss, copies, late, blocked, largest, narrows, detour, jitter, .. } = self.line;
         self.datagrams += 1;
         let mut leaves = self.now;
         if let Some((rate, queue)) = narrows.filter(|_| from == 0) {
@@ -85,6 +90,9 @@ impl World {
                 self.free_at.max(self.now) + Duration::from_secs_f64(datagram.len() as f64 / rate);
             self.free_at = leaves;
         }
+        if !jitter.is_zero() {
+            leaves += jitter.mul_f64(self.random.random());
+        }
         if blocked[from]
             || largest.is_some_and(|it| datagram.len() > it)
             || self.random.random_bool(loss)
@@ -93,7 +101,7 @@ impl World {
         }
         for copy in 0..=u64::from(self.random.random_bool(copies)) {
             let extra = self.random.random_range(0..30) * u32::from(self.random.random_bool(late));
-            let turn = (leaves + ONE_WAY + extra * MS, 2 * self.datagrams + copy);
+            let turn = (leaves + ONE_WAY + detour + extra * MS, 2 * self.datagrams + copy);
             self.flying.insert(turn, (1 - from, datagram.to_vec()));
         }
     }
@@ -127,7 +135,8 @@ impl World {
         let bytes = self.ends[me].courier.for_stream(usize::MAX);
         self.ends[me].streamed += bytes.len();
         let pieces = bytes.chunks(self.random.random_range(1..20_000));
-        self.ends[1 - me].stream.extend(pieces.map(|it| (now + ONE_WAY, it.to_vec())));
+        let arrives = now + ONE_WAY + self.line.detour;
+        self.ends[1 - me].stream.extend(pieces.map(|it| (arrives, it.to_vec())));
         assert!(!self.ends[me].courier.has_output(now));
     }
 
@@ -310,6 +319,7 @@ fn lines() -> impl Strategy<Value = Line> {
             is_stalled,
             largest,
             narrows,
+            ..Line::default()
         },
     )
 }
