@@ -3,12 +3,23 @@
 import argparse
 import asyncio
 import contextlib
+import json
 import os
 import signal
+import sys
 from decimal import Decimal
 from pathlib import Path
 
-from harbourline import Client, HarbourlineError, Key, Network, Order, OrderRequest
+from harbourline import (
+    Client,
+    HarbourlineError,
+    Key,
+    Network,
+    Order,
+    OrderRequest,
+    Trade,
+    Unavailable,
+)
 from harbourline.clock import Instant
 
 SWITCH_MS = 10_000
@@ -20,14 +31,44 @@ class Maker:
         self.market = client.network.market(options.market)
         self.assets = [self.market.base.symbol, self.market.quote.symbol]
         self.position = Decimal(0)
+        self.cursor: int | str = 0
         self.traded = asyncio.Event()
 
-    async def count_trades(self, after: int) -> None:
+    def save(self) -> None:
+        """The position and its cursor are replaced together."""
+        draft = self.options.state.with_suffix(".draft")
+        draft.write_text(json.dumps([str(self.position), self.cursor]))
+        draft.replace(self.options.state)
+
+    def count(self, trade: Trade) -> None:
+        self.position += trade.amount if trade.side == "buy" else -trade.amount
+        self.cursor = trade.cursor or self.cursor
+        self.save()
+        print(f"{trade.side} {trade.amount} at {trade.price}; position {self.position}")
+        self.traded.set()
+
+    async def resume(self) -> None:
+        """Ends the last run's quotes, and counts what they traded after it had stopped."""
+        symbol, base = self.market.symbol, self.market.base.symbol
+        await self.client.cancel_all_orders(symbol)
+        if not self.options.state.exists():
+            self.cursor = (await self.client.fetch_balance(self.assets))[base].sequence
+            return self.save()
+        position, self.cursor = json.loads(self.options.state.read_text())
+        self.position = Decimal(position)
+        while trades := await self.client.fetch_my_trades(symbol, after=self.cursor):
+            for trade in trades:
+                self.count(trade)
+
+    async def count_trades(self) -> None:
         """The stream has no gap and no repeat, so the position is exact."""
-        async for trade in self.client.watch_my_trades(self.market.symbol, after):
-            self.position += trade.amount if trade.side == "buy" else -trade.amount
-            print(f"{trade.side} {trade.amount} at {trade.price}; position {self.position}")
-            self.traded.set()
+        while True:
+            try:
+                async for trade in self.client.watch_my_trades(self.market.symbol, self.cursor):
+                    self.count(trade)
+            except Unavailable as error:
+                print(f"its trades cannot be followed for now: {error}")
+                await asyncio.sleep(1)
 
     def quotes(self) -> list[OrderRequest]:
         symbol, size, tick = self.market.symbol, self.options.size, self.market.price.step
@@ -73,15 +114,16 @@ class Maker:
 
     async def run(self, stop: asyncio.Event) -> None:
         self.market.size.count(self.options.size)
-        base = (await self.client.fetch_balance(self.assets))[self.market.base.symbol]
+        await self.resume()
         async with asyncio.TaskGroup() as group:
-            jobs = (self.count_trades(base.sequence), self.keep_quoting())
+            jobs = (self.count_trades(), self.keep_quoting())
             tasks = [group.create_task(job) for job in jobs]
             await stop.wait()
             for task in tasks:
                 task.cancel()
         # This also ends any quote that a broker is still holding up.
         print(f"cancelled {await self.client.cancel_all_orders(self.market.symbol)} orders")
+        await self.client.cancel_all_orders_after(0, self.assets)
 
 
 def positive(text: str) -> Decimal:
@@ -103,6 +145,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--size", type=positive, required=True, help="of each quote")
     parser.add_argument("--spread", type=positive, default="0.002", help="a fraction of the price")
     parser.add_argument("--max-position", type=positive, help="by default, ten quotes")
+    parser.add_argument("--state", type=Path, help="keeps the position; by default, beside the key")
     options = parser.parse_args()
     options.max_position = options.max_position or 10 * options.size
     return options
@@ -117,11 +160,14 @@ async def main(options: argparse.Namespace) -> None:
         network, options.brokers, key, account=options.account, quotes=True
     ) as client:
         await client.load_markets()
+        market = network.market(options.market).symbol.replace("/", "-")
+        name = f"position-{market}-{network.id[:8]}-{client.account[:8]}.json"
+        options.state = options.state or options.key.with_name(name)
         await Maker(client, options).run(stop)
 
 
 if __name__ == "__main__":
     try:
         asyncio.run(main(parse_options()))
-    except (HarbourlineError, OSError) as error:
-        raise SystemExit(f"error: {error}") from None
+    except* (HarbourlineError, OSError) as errors:
+        sys.exit(f"error: {errors.exceptions[0]}")

@@ -24,6 +24,14 @@ BINARY = os.environ.get("HARBOURLINE", str(Path(__file__).parents[3] / "target/d
 NewTrader = Callable[..., Awaitable[Client]]
 
 
+class Shown(Exception):
+    """A known issue has shown itself."""
+
+
+def known(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=Shown, reason=reason)
+
+
 def run(
     *arguments: object, check: bool = True, cwd: Path | None = None, program: str | Path = BINARY
 ) -> str:
