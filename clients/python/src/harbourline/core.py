@@ -12,6 +12,7 @@ import logging
 import os
 import re
 import ssl
+import sys
 import threading
 import weakref
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
@@ -79,9 +80,17 @@ def _relay(native: _native.Core, loop: asyncio.AbstractEventLoop, hear: Callable
     while not has_ended:
         *news, has_ended = native.receive()
         try:
-            loop.call_soon_threadsafe(hear(), *news, has_ended)
+            loop.call_soon_threadsafe(partial(hear(), *news, has_ended))
         except (RuntimeError, TypeError):
             return native.close()
+
+
+def _start_thread(work: Callable[..., None], arguments: tuple[Any, ...]) -> None:
+    """gevent's threads take turns on one, which a wait in the core would hold for good."""
+    if monkey := sys.modules.get("gevent.monkey"):
+        monkey.get_original("_thread", "start_new_thread")(work, arguments)
+    else:
+        threading.Thread(target=work, args=arguments, name="harbourline", daemon=True).start()
 
 
 async def _refuse_redirect(_: object, __: object, redirect: Any) -> None:
@@ -133,7 +142,7 @@ class Core:
             self._native, self._home = native, home
             weakref.finalize(self, native.close).atexit = False
             work = native, home[1], weakref.WeakMethod(self._hear)
-            threading.Thread(target=_relay, args=work, name="harbourline", daemon=True).start()
+            _start_thread(_relay, work)
         elif self._home != home:
             raise BadRequest("a client serves one process and one event loop, so make another")
         return self._native

@@ -78,7 +78,9 @@ class harbourline(Base, ccxt.Exchange):  # type: ignore[misc]
         with self._lock:
             if self._running is None:
                 worker = _Worker()
-                self._running = worker, weakref.finalize(self, worker.stop)
+                self._running = worker, (stop := weakref.finalize(self, worker.stop))
+                # The program's own handlers may yet cancel its orders.
+                stop.atexit = False
             return self._running[0]
 
 
