@@ -62,6 +62,12 @@ async function clientFor(connection, caller) {
  * @property {(isTestNetwork: boolean) => Store} store
  */
 
+/** @type {(name: string, value: unknown) => unknown} */
+function unrounded(name, value) {
+  if (typeof value !== "number" || Number.isSafeInteger(value)) return value;
+  throw badRequest(`JavaScript has rounded the genesis file's ${name}, so give that file as text`);
+}
+
 /** @type {(text: string) => {name: string, opening: string, test_network: boolean}} */
 function summary(text) {
   try {
@@ -91,7 +97,7 @@ export async function connectOn(platform, { genesis, brokers, program, signer, a
     if (!Array.isArray(brokers) || brokers.length === 0) throw badRequest("give a list of brokers' URLs");
     const odd = brokers.find((url) => !/^(http|ws)s?:\/\/[^\s/]/.test(url));
     if (odd !== undefined) throw badRequest(`a broker's URL starts with https:// or http://, and "${odd}" does not`);
-    const text = typeof genesis === "string" ? genesis : JSON.stringify(genesis);
+    const text = typeof genesis === "string" ? genesis : JSON.stringify(genesis, unrounded);
     const { opening, test_network } = summary(text);
     const kept = store ?? platform.store(test_network);
     const { embed } = await import("./embedded.js");

@@ -37,6 +37,14 @@ export function folderStore(folder) {
   };
 }
 
+/** By default `ws` keeps the process alive for 30 s, while it waits for a silent broker to say goodbye. */
+class BriskSocket extends Socket {
+  /** @param {string} url */
+  constructor(url) {
+    super(url, /** @type {Socket.ClientOptions} */ ({ closeTimeout: 50 }));
+  }
+}
+
 function usualFolder() {
   const named = process.env.XDG_STATE_HOME ?? "";
   return join(isAbsolute(named) ? named : join(homedir(), ".local/state"), "harbourline/js");
@@ -50,7 +58,7 @@ function usualFolder() {
 export const connect = (options) =>
   connectOn(
     {
-      WebSocket: /** @type {typeof WebSocket} */ (/** @type {unknown} */ (Socket)),
+      WebSocket: /** @type {typeof WebSocket} */ (/** @type {unknown} */ (BriskSocket)),
       read: (url) => readFile(url),
       store: (isTestNetwork) => (isTestNetwork ? new Map() : folderStore(usualFolder())),
     },
