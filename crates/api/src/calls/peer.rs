@@ -30,14 +30,21 @@ pub async fn ready(call: Call) -> Result<&'static str> {
 }
 
 /// Whether this peer's group and each partner gives a certified read. Idle groups exchange too
-/// little to notice an outage by themselves.
+/// little to notice an outage by themselves. A peer whose own group is down may fail to read a sound
+/// one, so it speaks only of the partners that answer.
 async fn who_answers(call: &Call) -> Vec<(String, bool)> {
     drop(call.app.look_up_all_soon());
     let ask = async |group| {
         let read = tokio::time::timeout(HEALTH_PATIENCE, call.read(group, Query::Health)).await;
-        (call.app.render.symbol(group).unwrap_or_default().to_owned(), matches!(read, Ok(Ok(_))))
+        (group, matches!(read, Ok(Ok(_))))
     };
-    join_all(call.app.genesis.with_partners(call.app.peer.group()).into_iter().map(ask)).await
+    let own = call.app.peer.group();
+    let mut all = join_all(call.app.genesis.with_partners(own).into_iter().map(ask)).await;
+    if all.contains(&(own, false)) {
+        all.retain(|&(group, answers)| answers || group == own);
+    }
+    let symbol = |group| call.app.render.symbol(group).unwrap_or_default().to_owned();
+    all.into_iter().map(|(group, answers)| (symbol(group), answers)).collect()
 }
 
 pub async fn metrics(call: Call) -> Result<Response> {

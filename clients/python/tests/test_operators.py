@@ -1,0 +1,131 @@
+"""A founded network whose members stop, and what the manual tells its operators to do."""
+
+import asyncio
+import json
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import aiohttp
+import pytest
+from conftest import BINARY, NewTrader, Shown, known, run
+from liar import lying
+from test_founded import MARKET, SPEC, Founded
+
+import harbourline as hl
+
+AUDITOR, RESERVE = hl.Key.generate(), hl.Key.generate()
+UNISSUED = 10**12
+
+
+def admin_address(dev: Founded) -> str:
+    """The host is this network's own, and the port is below those that are handed out."""
+    return f"{urlsplit(dev.urls[0]).hostname}:19400"
+
+
+@pytest.fixture(scope="module")
+def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
+    """EUR has a reserve, and three of BTC's members name an auditor."""
+    spec = SPEC.replace('symbol = "EUR"\n', f'symbol = "EUR"\nreserve = "{RESERVE.public}"\n')
+    rows = f"{RESERVE.public},EUR,{UNISSUED}\n"
+    network = Founded(tmp_path_factory.mktemp("operators"), spec, rows=rows)
+    for config in (member / "node.toml" for member in network.members[:3]):
+        config.write_text(f'auditors = ["{AUDITOR.public}"]\n{config.read_text()}')
+    config = network.members[6] / "node.toml"
+    config.write_text(f'http_admin = "{admin_address(network)}"\n{config.read_text()}')
+    try:
+        network.start(network.members)
+        yield network
+    finally:
+        network.stop(network.members)
+
+
+def stop_for_the_test(dev: Founded, members: list[Path], stack: ExitStack) -> None:
+    dev.stop(members)
+    stack.callback(dev.start, members)
+
+
+@known("a bond follows all that is outside the reserve")
+async def test_known_issue_withdrawals_go_on_after_a_leaked_reserve_is_moved(
+    dev: Founded, trader: NewTrader, tmp_path: Path
+) -> None:
+    customer, successor, key = await trader(), hl.Key.generate().public, tmp_path / "reserve.key"
+    key.touch(0o600)
+    key.write_text(bytes(RESERVE._key).hex())
+    run("key", "close-reserve", "EUR", "--key", key, "--genesis", dev.genesis)
+    run("transfer", "EUR", UNISSUED, successor, "--key", key, "--genesis", dev.genesis)
+    for _ in range(15):
+        payments = (customer.transfer("EUR", 15, successor, memo="payout") for _ in range(20))
+        for result in await asyncio.gather(*payments, return_exceptions=True):
+            if isinstance(result, hl.Refused) and result.reason == "too_small":
+                raise Shown(result)
+
+
+@known("only running members' words are counted")
+def test_known_issue_a_dead_members_successor_names_its_auditor(
+    dev: Founded, tmp_path: Path, stack: ExitStack
+) -> None:
+    def is_named_by(new: Path) -> bool:
+        run("member", "new", new, "--firm", "new", "--asset", "BTC", "--address", "127.0.0.1:1")
+        run("member", "config", new, "--genesis", dev.genesis, "--seat", f"BTC/{seat}")
+        return AUDITOR.public.lower() in (new / "node.toml").read_text().lower()
+
+    members = json.loads(dev.genesis.read_text())["assets"][0]["members"]
+    seat = [it["firm"] for it in members].index(dev.members[0].name)
+    assert any(is_named_by(tmp_path / f"control-{attempt}") for attempt in range(10))
+    stop_for_the_test(dev, dev.members[:1], stack)
+    if not is_named_by(tmp_path / "new"):
+        raise Shown
+
+
+async def test_a_member_of_a_group_that_is_down_blames_no_other(
+    dev: Founded, stack: ExitStack
+) -> None:
+    """BTC is down too, since whether a sound group's read fails there is chance."""
+    stop_for_the_test(dev, dev.members[:2] + dev.members[4:6], stack)
+    async with aiohttp.request("GET", f"http://{admin_address(dev)}/metrics") as response:
+        lines = (await response.text()).splitlines()
+    answers = [it for it in lines if it.startswith("harbourline_group_answers")]
+    assert answers == ['harbourline_group_answers{asset="EUR"} 0']
+
+
+@known("a repeated read is blamed on the peer behind the session")
+async def test_known_issue_a_seatless_broker_keeps_a_session_while_one_group_is_down(
+    dev: Founded, stack: ExitStack
+) -> None:
+    command = [BINARY, "broker", "--genesis", str(dev.genesis), "--http", "127.0.0.1:0"]
+    broker = stack.enter_context(
+        subprocess.Popen([*command, "--via", "BTC/0"], stderr=subprocess.PIPE)  # noqa: ASYNC220
+    )
+    stack.callback(broker.terminate)
+    assert broker.stderr
+    url, key = "http://" + json.loads(broker.stderr.readline())["http"], hl.Key.generate()
+    async with lying(url) as proxy, hl.Client(dev.network, [proxy.url], key, timeout=10) as client:
+        await client.fetch_balance()
+        stop_for_the_test(dev, dev.members[8:], stack)
+        sessions = len(proxy.handshakes)
+        with pytest.raises(hl.Unavailable):
+            await client.fetch_balance(["GOLD"])
+        if len(proxy.handshakes) > sessions:
+            raise Shown
+
+
+@known("the other group's half of the proof is not kept")
+async def test_known_issue_a_settled_fill_has_its_certificate_while_its_other_group_is_down(
+    dev: Founded, trader: NewTrader
+) -> None:
+    seller, buyer = await trader(), await trader()
+    await seller.create_order(MARKET, "limit", "sell", 1, 100)
+    await buyer.create_order(MARKET, "limit", "buy", 1, 100, time_in_force="FOK")
+    await seller.fetch_balance()
+    (trade,) = await seller.fetch_my_trades(MARKET)
+    async with hl.Client(dev.network, dev.urls[:1], seller._key, timeout=3) as asker:
+        await asker.fetch_balance()
+        with ExitStack() as outage:
+            stop_for_the_test(dev, dev.members[4:8], outage)
+            try:
+                await asker.fetch_fill(trade.place)
+            except hl.Unavailable as error:
+                raise Shown from error
