@@ -2,11 +2,12 @@
 
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import ccxt
 import pytest
-from conftest import Dev, NewTrader, ccxt_config
+from conftest import Dev, NewTrader, Shown, ccxt_config, known
 from liar import (
     Json,
     Liar,
@@ -178,3 +179,26 @@ async def test_an_edit_with_no_answer_is_known_after_a_restart_though_the_order_
     assert (await owner.fetch_open_order("ask", MARKET)).amount == 0.5
     # That call had its answer, so the next is a new edit.
     assert (await edit())["id"] != first.id
+
+
+@known("only the first machine knows that its try had no answer")
+async def test_known_issue_an_edit_that_another_machine_repeats_runs_once(
+    dev: Dev, trader: NewTrader, liar: Liar, tmp_path: Path
+) -> None:
+    async def edit(**options: Any) -> Any:
+        settings = ccxt_config(dev, owner, **options) | {"timeout": 4000 if options else 30_000}
+        async with harbourline.ccxt.pro.harbourline(settings) as bot:
+            terms = MARKET, "limit", "sell", 1, 1010
+            return await bot.edit_order_with_client_order_id("ask", *terms)
+
+    owner = await trader()
+    await owner.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    liar.lose_answers()
+    with pytest.raises(ccxt.RequestTimeout):
+        await edit(brokers=[liar.url])
+    first = await owner.fetch_open_order("ask", MARKET)
+    await owner.reduce_order(first.id, MARKET, "0.5")
+    with pytest.MonkeyPatch.context() as elsewhere:
+        elsewhere.setenv("XDG_STATE_HOME", str(tmp_path / "elsewhere"))
+        if (await edit())["id"] != first.id:
+            raise Shown

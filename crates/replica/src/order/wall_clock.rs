@@ -413,6 +413,16 @@ mod tests {
         assert!(!is_held_back(60, 0..20) && is_held_back(60, 0..24));
     }
 
+    /// journal/bugs/new-group-takes-one-groups-time.md
+    #[test]
+    #[should_panic(expected = "it takes one group's time")]
+    fn known_issue_a_new_group_yields_to_one_group_whose_clocks_are_behind() {
+        let mut clock = among(3, at(0, YEAR));
+        hear(&mut clock, 0, &[YEAR - 1_800_000; 4]);
+        (0..100).for_each(|second| clock.judge_start(at(second, YEAR + 1_000 * second), 0));
+        assert!(clock.believed(100_000_000) >= YEAR, "it takes one group's time");
+    }
+
     #[test]
     fn a_time_that_was_told_long_ago_does_not_second_a_liars() {
         let mut clock = among(3, at(0, YEAR));

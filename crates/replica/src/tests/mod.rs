@@ -9,6 +9,7 @@ mod latency;
 mod proposals;
 mod prying;
 mod random;
+mod readiness;
 mod scenarios;
 mod sealing;
 mod spread;
