@@ -9,26 +9,36 @@ Each bug that was found in format 3 or since has a file here: how it showed, its
 Nothing that matters has been fixed.
 
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
+- [A settled fill's certificate cannot be fetched while its other group is away](certificate-waits-for-its-other-group.md)
+- [The client core's warnings and reasons do not reach Python or JavaScript](cores-reasons-do-not-reach-the-caller.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
 - [A cut, soon after another member's restart, stopped the busiest group](cut-after-a-restart-stops-the-hub.md)
+- [Replacing a dead member drops the auditor](dead-members-successor-drops-the-auditor.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [An edit holds behind an order that waits, and no instant exchange explains the race](edit-holds-behind-a-waiting-order.md)
+- [A CCXT edit that another machine repeats runs again](edit-repeated-elsewhere-runs-again.md)
 - [A failing sweep of a third home costs a seller its trade](failing-sweep-costs-a-seller-its-trade.md)
 - [An over-faulted sender can end any ask](false-sender-ends-an-ask.md)
 - [Close to capacity, a small fault has orders refused for as long as the load lasts](fault-near-capacity-has-orders-refused.md)
 - [Between sites a fill takes ten hops, where format 5 took eight](fill-takes-ten-hops.md)
 - [Failures on a busy machine](four-sightings-on-a-busy-machine.md)
+- [An offer that a fill holds at an upgrade loses its rank](held-offer-loses-its-rank-at-an-upgrade.md)
 - [A member that begins to hide its blocks stalls a spread group once](hidden-blocks-stall-a-spread-group.md)
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
+- [A link that loses packets is slow to get its courier](lossy-link-is-slow-to-get-its-courier.md)
 - [A member that staged another time stays behind](member-with-another-time-stays-behind.md)
+- [The busiest group's members stopped early under load](members-stopped-early-under-load.md)
+- [After the guide's steps for a leaked reserve key, withdrawals count as dust](moved-reserve-makes-withdrawals-dust.md)
 - [A new client waits for groups that its action does not need](new-client-waits-for-half-of-the-groups.md)
 - [A new group with right clocks takes the time of one group whose clocks are behind](new-group-takes-one-groups-time.md)
 - [A group can change its members only 256 times](no-handover-after-the-256th.md)
 - [An offer trades for a while after its switch was due](offer-trades-after-its-switch.md)
 - [History from before format 5 keeps its faults](old-history-keeps-its-faults.md)
+- [A read of an old order outlasts its timeout](old-order-outlasts-its-timeout.md)
 - [The one book writes more, and so carries less where bytes are the limit](one-book-writes-more.md)
+- [One broker can fill a Python client's memory](one-broker-fills-the-clients-memory.md)
 - [One handover stops a stranger's offline check](one-handover-stops-an-offline-check.md)
 - [ops-upgraded-audit-refuses-named-auditor: an older network's opening balances come only whole (no fix)](ops-upgraded-audit-refuses-named-auditor.md)
 - [An order passes size whose fill then aborts](order-passes-size-that-comes-back.md)
@@ -38,22 +48,28 @@ Nothing that matters has been fixed.
 - [An ask that its owner's take has passed comes back in a cut](passed-ask-comes-back-in-a-cut.md)
 - [Piles of sweeps make too large a checkpoint](piles-of-sweeps-make-a-large-checkpoint.md)
 - [A file whose commit was pruned before format 5 stops verifying after one handover](pruned-before-format-5-stops-verifying.md)
-- [A read of a taker's order names no fill that is in doubt](read-of-a-taker-names-no-fill-in-doubt.md)
 - [A group that is cut off keeps its locks (KB16)](record-kb16-cut-off-keeps-locks.md)
 - [Retired keys of two groups deceive a new client in a partition](retired-keys-deceive-a-new-client.md)
+- [Sealed work is cheap to cause](sealed-work-is-cheap-to-cause.md)
+- [A broker with no seat blames its peer for another group's outage](seatless-broker-blames-its-peer.md)
 - [A broker with no seat does not serve the opening balances](seatless-broker-has-no-opening.md)
 - [A short cut has takers refused](short-cut-has-a-line-refused.md)
 - [Three simulator seeds break a limit of time](sim-seeds-that-wait-too-long.md)
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
+- [Watches of orders and balances cannot be resumed](some-watches-cannot-resume.md)
+- [A spare that is many seconds behind is called ready](spare-far-behind-is-called-ready.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [Takers are refused as a load begins, and for 5 s after a surge](takers-are-refused-around-a-surge.md)
+- [An upgrade stops a large book for long, and its command can fail as it succeeds](upgrade-is-slow-and-its-command-fails.md)
 - [An order that waits with no place can be passed](waiting-order-has-no-place.md)
+- [A watched book can be over 2.5 s behind](watched-book-is-late-to-say-that-it-is-old.md)
 
 ## Partly fixed
 
 The file says which case is left.
 
+- [Alerts and errors blame the wrong group, or none](alert-blames-a-sound-group.md)
 - [A replacement that spanned the upgrade from format 1 failed the audit for good](audit-fails-replacement-across-upgrade.md)
 - [The audit fails a sound history when a fence lapses behind a Displace](audit-misses-a-displace-that-waits.md)
 - [A cancel of a retry's id left the order open](cancel-of-a-retrys-id.md)
@@ -62,11 +78,14 @@ The file says which case is left.
 - [A client id with its file's line ending paid again](client-id-with-line-ending-pays-again.md)
 - [On a starved core, escrow outlasts a healed split by over 10 s](core-healed-split-holds-escrow-on-few-cores.md)
 - [Between distant sites, a sweep's groups outbid each other past 10 s](core-sweep-appeals-duel-between-sites.md)
+- [A courier misjudges its line, and never leaves it](courier-misjudges-its-line.md)
 - [A group that starts cut off after ten minutes takes no cancels](cut-off-restart-takes-no-cancels.md)
 - [A debtor was refused an offer that sweeps fought over long ago](debtor-is-refused-an-old-contest.md)
+- [The example bot did less than its guide says](example-bot-does-less-than-its-guide.md)
 - [A sweep that failed made others' orders pay more](failing-sweep-costs-others-their-price.md)
 - [A basket of FIX market orders was rejected between sites](fix-basket-of-market-orders-is-rejected.md)
 - [An order passes a held offer, and the holder takes nothing](held-offer-is-passed-for-nothing.md)
+- [The JavaScript package does not allow for the program around it](javascript-does-not-allow-for-its-host.md)
 - [An overload held locks past 10 s, and outlasted its cause](kb13-overload.md)
 - [A group that was cut off could not replace even a known liar (KB26)](kb26-cut-off-group-cannot-replace.md)
 - [Fees added accounts with no bond](kb28-accounts-made-by-fees.md)
@@ -76,13 +95,12 @@ The file says which case is left.
 - [Retired keys could forge a sound group's part in an appeal (KB5)](kb5-retired-keys-forge-an-appeal.md)
 - [A very large commit was never served](large-commit-is-never-served.md)
 - [A new asset failed every granted key's calls over all assets](listing-fails-a-granted-keys-calls.md)
-- [A market order was priced from a watched book of any age](market-order-is-priced-from-an-old-watch.md)
-- [A new grant revived a cancel that its revocation had barred](new-grant-revives-a-cancel.md)
 - [ops-absent-archive-skips-trades: an honest member denied history that it could not read](ops-absent-archive-skips-trades.md)
 - [Members signed other commits at heights of their own history](ops-copy-back-signs-used-heights.md)
 - [Wrong clocks at a start threw a group's time ahead](panel-kb18-group-time-thrown-ahead.md)
 - [A flood that history drops anyway pushes out what it should keep](passing-requests-flush-a-retention.md)
 - [A replacement that never trades can hold up later takers](place-holds-up-takers-at-no-cost.md)
+- [Python's client does not allow for the program around it](python-does-not-allow-for-its-host.md)
 - [Brokers never left a member that dropped only seals](seal-dropper-is-never-left.md)
 - [A sweep's last attempt leaves no time for an appeal](sim-forging-group-delays-a-sweep.md)
 - [A cancel by a shared client id changed one of two orders, if a look-up was slow](slow-look-up-takes-back-one-of-two-orders.md)
@@ -166,6 +184,7 @@ A file may still note a small limit of its fix.
 - [A bare acknowledgement had one route](bare-acknowledgement-has-one-route.md)
 - [Sweeps that lost a contest were charged for harm that they never did](beaten-sweeps-are-charged.md)
 - [A day's books hold half of a trade](books-hold-half-a-trade.md)
+- [One honest broker was not enough](brokers-are-counted-four-ways.md)
 - [The built-in liar's orders were all refused](built-in-liar-gave-no-mark.md)
 - [A call that had to wait changed places with a stop](calls-change-places-with-stops.md)
 - [Cancel-alls for another market stalled a group](cancel-alls-amid-iocs-stall-their-group.md)
@@ -264,6 +283,7 @@ A file may still note a small limit of its fix.
 - [`market delist` now and then ends the wrong market, and fails](delisting-misses-a-successor.md)
 - [A deposit to the reserve reads as a withdrawal](deposit-to-the-reserve-reads-as-a-withdrawal.md)
 - [`dev` could serve its page on a port that browsers refuse](dev-picks-a-port-that-browsers-refuse.md)
+- [A doctored file passes for one of an older release](doctored-file-passes-for-an-old-one.md)
 - [A `session_rate` that the peer accepted shut out every client](door-accepted-session-rate-shuts-out-all.md)
 - [door-broker-crashes-the-audit: a broker could crash the audit](door-broker-crashes-the-audit.md)
 - [Batches of retries timed out, and got other traders refused](door-client-id-retries-time-out.md)
@@ -310,6 +330,8 @@ A file may still note a small limit of its fix.
 - [Peers and clients never connected over a long link](far-peers-never-connect.md)
 - [A filled order had no fate while the seller's group was down](fate-needs-the-partner.md)
 - [Actions had no fate a minute after an overload](fates-outlast-an-overload.md)
+- [With a firm's fee, the last of a holding could never be sold](fee-bars-the-last-sale.md)
+- [A member that fetches a flood keeps only the flood](fetched-flood-pushes-out-history.md)
 - [A switch that fired after a stall stopped its markets again](fired-switch-stops-a-market-again.md)
 - [A first try could be dated in the future](first-try-dated-in-the-future.md)
 - [fix-asset-stuck-for-good-with-pruned-history: one unknown request barred an asset for good](fix-asset-stuck-for-good-with-pruned-history.md)
@@ -389,6 +411,7 @@ A file may still note a small limit of its fix.
 - [After a partition, a fill's end reached its client 2 s late](in-doubt-fate-waits-two-seconds.md)
 - [An order that cited a future height outlived a stop](invented-height-outlives-a-stop.md)
 - [An ioc passed the best offer while that traded one lot](ioc-passes-offer-that-claims.md)
+- [JavaScript's cursors skipped trades in silence](javascript-skips-trades.md)
 - [A size in JSON could be "200 lots"](json-gives-lots-for-a-size.md)
 - [One trade has different times in different clients](kb10-times-of-a-trade.md)
 - [KB12: one liar could make `status` hide a cut](kb12-liar-hides-a-cut.md)
@@ -480,6 +503,7 @@ A file may still note a small limit of its fix.
 - [A sweep of over 1,024 trades in several groups was called aborted](ledger-wide-sweep-past-1024-is-aborted.md)
 - [A test's liar copied its probe, and seemed to jump a sealed order](liar-copies-a-tests-probe.md)
 - [One liar could cut a page of claims short](liar-cuts-a-page-of-claims.md)
+- [One broker made an offer that had traded show no claims](liar-empties-an-offers-claims.md)
 - [Lying brokers had Python call kept history pruned](liars-have-history-called-pruned.md)
 - [Two liars made a sealed cancel go plain](liars-make-a-sealed-cancel-go-plain.md)
 - [A claim passed an older gtc to break a ring that was not there](line-gives-way-with-no-ring.md)
@@ -499,14 +523,17 @@ A file may still note a small limit of its fix.
 - [A race's losers were told that an offer had gone, and it stayed open](losers-told-gone-too-soon.md)
 - [A maker could call off an admitted edit](maker-calls-off-an-admitted-edit.md)
 - [`market open` said that it waited for a group that had decided](market-open-says-it-waits.md)
+- [A market order was priced from a watched book of any age](market-order-is-priced-from-an-old-watch.md)
 - [A market order's repeat is misjudged](market-orders-repeat-is-misjudged.md)
 - [A market stayed contended after a surge](market-stays-contended-after-a-surge.md)
 - [A match paired offers by price, whichever came first](match-pairs-by-price.md)
 - [A memo could change the direction of writing](memo-changes-direction.md)
+- [A transfer to a mistyped account was paid, and lost](mistyped-account-is-paid.md)
 - [A halt had "3 of the 3" motions, and the market traded on](motion-dated-by-a-wrong-clock.md)
 - [Moving a member as the manual said convicted it](moved-member-is-convicted.md)
 - [A resting order with a client id learnt its refusal only after 15 s](named-order-waits-out-its-refusal.md)
 - [A member just above its reserve was never ready, and did not say why](never-ready-just-above-the-reserve.md)
+- [A new grant revived a cancel that its revocation had barred](new-grant-revives-a-cancel.md)
 - [A new grant revived the requests that a revocation had barred](new-grant-revives-barred-request.md)
 - [A new market's name had only 3 s to be looked up](new-name-has-three-seconds.md)
 - [A new retention deleted all history](new-retention-deletes-all-history.md)
@@ -521,6 +548,7 @@ A file may still note a small limit of its fix.
 - [One key could have others' crossing edits refused](one-key-has-others-edits-refused.md)
 - [With one member down, a repeated edit took 16 s and a proof 36 s](one-member-down-stalls-searches.md)
 - [One client id took back two orders, and the answer told of one](one-name-takes-back-two-orders.md)
+- [One stalled group held up or failed a whole batch](one-stalled-group-fails-a-batch.md)
 - [One trader took all the room for waiting actions](one-trader-takes-all-room-to-wait.md)
 - [An open order lost its client id at the upgrade from format 4](open-order-loses-its-client-id.md)
 - [An open order's time moved with each read](open-order-time-moves.md)
@@ -605,17 +633,22 @@ A file may still note a small limit of its fix.
 - [An own offer that an answer lists as ending outlived an upgrade](own-offer-outlives-an-upgrade.md)
 - [Two sweeps of one owner waited for each other for a second](own-sweeps-deadlock.md)
 - [Two sweeps of one owner wait for each other](own-sweeps-wait-for-each-other.md)
+- [The page said "went into the book" of an order that had not met it](page-calls-a-saved-order-booked.md)
 - [The page called an open order closed](page-calls-an-open-order-closed.md)
 - [On the page, a cancel's answer erased an order's](page-cancel-erases-an-orders-answer.md)
 - [The page does other than it showed](page-does-other-than-it-showed.md)
 - [The page erased an unseen answer, misnamed a late fill, and gave a false deadline](page-erases-unseen-answer.md)
 - [The page hid a trader's latest trades once older history was pruned](page-hides-kept-trades.md)
+- [The page mixed up two keys between tabs](page-mixes-up-keys-between-tabs.md)
+- [The page paid or ordered twice in an outage](page-pays-twice-in-an-outage.md)
 - [The page reduced an edited order too far](page-reduces-edited-order-too-far.md)
 - [A reload put the page on another market](page-reload-changes-the-market.md)
 - [The page said for good that a filled order might still run](page-says-a-filled-order-may-still-run.md)
 - [The page's word on an order was stale or missing](page-says-resting-after-the-end.md)
 - [The page signed whatever its broker had prepared](page-signs-what-the-broker-prepares.md)
+- [The page spent 30,075 EUR under a preview of 60](page-spends-under-an-old-preview.md)
 - [A page's first order went to the founding market](page-starts-with-founding-markets.md)
+- [The page's statement and some notices misled](page-statements-and-notices-mislead.md)
 - [The page's test of an outage took a late fill for none](page-test-takes-a-late-fill-for-none.md)
 - [Two tabs placed the same order twice](page-two-tabs-place-one-order.md)
 - [Pages of commits never ended](pages-of-commits-never-end.md)
@@ -660,6 +693,7 @@ A file may still note a small limit of its fix.
 - [Python called a forgotten retry not found](python-forgotten-retry-not-found.md)
 - [Python's lists hid a fill that was in doubt](python-history-hides-in-doubt.md)
 - [After a handover, Python could give up on an order](python-loses-an-order-to-late-stale-locks.md)
+- [A receipt was called missing too soon, and paged trades were not checked](python-lost-two-checks-of-an-order.md)
 - [`fetch_my_trades` failed for good once the quote asset was pruned](python-my-trades-hang-when-quote-pruned.md)
 - [One broker's denial emptied a history in Python](python-one-denial-empties-history.md)
 - [Python called a resting order `canceled` once its bond came back](python-open-order-called-canceled-when-bond-returns.md)
@@ -686,6 +720,7 @@ A file may still note a small limit of its fix.
 - [Three races had no explanation](races-with-no-explanation.md)
 - [After the retention is raised, pruned history is missing for good](raised-retention-lacks-for-good.md)
 - [A read was refused after 1.8 s of silence, whatever its timeout](read-is-refused-in-a-short-silence.md)
+- [A read of a taker's order names no fill that is in doubt](read-of-a-taker-names-no-fill-in-doubt.md)
 - [A member was ready without history that its one keeper could not read just then](ready-while-keeper-cannot-read.md)
 - [A member was ready with gaps, after their one keeper had paused](ready-with-gaps-after-a-pause.md)
 - [A member was ready with its archive lost](ready-with-its-archive-lost.md)
@@ -701,12 +736,15 @@ A file may still note a small limit of its fix.
 - [Two clients gave a reduced order its old size](reduced-order-has-its-old-size.md)
 - [A reduced offer that others took whole was called cancelled](reduced-own-offer-called-cancelled.md)
 - [A reduction ended an offer that a match then gave back](reduction-ends-an-offer-in-a-match.md)
+- [A reduction was reported as a cancel](reduction-is-called-a-cancellation.md)
 - [A reduction did not stop an order that was still taking](reduction-lets-order-trade-on.md)
 - [A reduction waits for an order that its own client never sent](reduction-waits-for-an-unsent-order.md)
 - [Refused edits kept their places](refused-edits-keep-their-places.md)
+- [A transfer that was refused was called paid](refused-transfer-is-called-paid.md)
 - [New files could not be verified after a joining and handovers](renewed-file-cannot-be-told.md)
 - [A repeat was called bad input, not sent, or another action](repeat-is-judged-by-the-present.md)
 - [The repeat of an order that had traded was told `never_ran`](repeat-is-told-that-it-never-ran.md)
+- [The repeat of an edited order was called another action](repeat-of-an-edited-order-is-called-another.md)
 - [The repeat of a payment with `--save` looked failed](repeat-with-save-fails.md)
 - [Repeats of large batches timed out](repeated-batches-time-out.md)
 - [The repeat of an edit failed while one listed broker was down](repeated-edit-needs-every-broker.md)
@@ -734,6 +772,7 @@ A file may still note a small limit of its fix.
 - [A member that returns by a checkpoint answers a revoked key](returning-member-serves-a-revoked-key.md)
 - [A key that was revoked and granted again started afresh](revocation-forgets-the-key.md)
 - [A key kept its owner from setting sessions' switches for good](revoked-key-keeps-the-room-for-switches.md)
+- [A revoked key still bars its owner's program](revoked-key-still-bars-a-program.md)
 - [A revoked key's early reduction ran later](revoked-keys-reduction-runs-later.md)
 - [With no lease, the Rust client never sent a sealed cancel](rust-sealed-cancel-needs-a-lease.md)
 - [With no lease, a stop in one market or a reduction was not sent](rust-stop-cannot-learn-its-market.md)
@@ -741,7 +780,7 @@ A file may still note a small limit of its fix.
 - [A bid that was saved in a cut waits at the healing, and is passed](saved-bid-waits-and-is-passed.md)
 - [One member that dropped seals barred every taker of an honest broker](seal-dropper-bars-all-takers.md)
 - [A sealed cancel by client id showed the hidden key](sealed-cancel-shows-key.md)
-- [With `seal=True`, Python's broker learned whose orders they were](sealed-orders-broker-learns-its-key.md)
+- [With `seal=True`, Python showed its broker its key](sealed-orders-broker-learns-its-key.md)
 - [A sealed switch missed an asset that had joined](sealed-switch-misses-joined-asset.md)
 - [A seat was handed to a peer that could not sign](seat-goes-to-a-copied-disk.md)
 - [A seat was handed to a peer that had stopped](seat-is-handed-to-a-dead-peer.md)
@@ -762,6 +801,7 @@ A file may still note a small limit of its fix.
 - [The simulator spent one trade's proceeds twice](sim-spends-proceeds-twice.md)
 - [One faulty member kept inputs waiting for 269 ms](sim-stall-of-269-ms.md)
 - [The simulator takes an order that stopped for an offer that was cancelled](sim-takes-a-stopped-order-for-a-cancelled-one.md)
+- [A price with a slipped digit passed if nothing faced it](slipped-digit-passes-an-empty-side.md)
 - [History was fetched in small pages from a member that was only far away](slow-keeper-gives-small-pages.md)
 - [A sweep that died on a slow network was given up with half its time left](slow-sweep-given-up-early.md)
 - [A spare that was behind fetched three copies of what it lacked](spare-fetches-three-copies.md)
@@ -779,9 +819,11 @@ A file may still note a small limit of its fix.
 - [A stop succeeded though its key had orders in an asset that it left out](stop-passes-over-a-revoked-key.md)
 - [One trader's stops made a commit too large to serve](stops-make-a-commit-too-large.md)
 - [A test of the store failed now and then](store-test-deletes-its-file-for-a-moment.md)
+- [A stranger fills history in another's name](stranger-fills-history-in-anothers-name.md)
 - [A market's successor broke retries, cursors, streams and halts](successor-breaks-retries-cursors-and-halts.md)
 - [A sweep on both sides of a market and a gtc waited for each other for two seconds](sweep-and-gtc-wait-for-each-other.md)
 - [A sweep's locks still pass 10 s between distant sites](sweep-duel-outlasts-the-patience.md)
+- [A sweep filled after a cancel by its client id had found none](sweep-fills-after-its-cancel-by-client-id.md)
 - [A sweep was given up while it still had time to try again](sweep-given-up-in-its-last-pause.md)
 - [A switch of just 4.5 s could be a millisecond late](switch-of-4500-ms-is-late.md)
 - [Switches that fired amid fills took gigabytes](switches-amid-fills-fill-memory.md)

@@ -8,4 +8,4 @@
 
 **A possible fix,** not tried: a new group that has heard no whole jury goes by its own clocks, as it does when it has heard nobody. A new group whose own clocks are far ahead would then keep that time, which is [the fault that this code ended](panel-kb18-group-time-thrown-ahead.md). Waiting for a jury has neither cost.
 
-**Test.** None.
+**Test.** `known_issue_a_new_group_yields_to_one_group_whose_clocks_are_behind`, in `replica`.

@@ -1,0 +1,9 @@
+# A settled fill's certificate cannot be fetched while its other group is away
+
+**Open.** A tester showed it with `known5-k104-*`. It was once [taken for no bug](limits-that-break-no-promise.md).
+
+**How it shows.** A trade has settled in both groups, and one is then paused. The other lists the trade, but `certificate` and `fetch_fill` time out.
+
+**Cause.** A certificate needs each group's signed `Ready`, and each keeps only its own. Keeping the partner's would cost three signatures and a Merkle path for each fill. That was not tried.
+
+**Test.** Python's `known_issue_a_settled_fill_has_its_certificate_while_its_other_group_is_down`.
