@@ -1,6 +1,6 @@
 # A sweep that failed made others' orders pay more
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** an independent reading of the rules.
 
@@ -14,5 +14,9 @@
 
 **A second form.** A sweep that ran out of time tied its offers for 2 s, and claims waited 1.5 s. They now wait 2.25 s (`nor_does_one_that_runs_out_of_time`).
 
-**Left.** A sweep of several groups does not wait, since it holds offers elsewhere. If it died instead, one key's failing sweeps could have it refused; that was not built. Expected to fail: `known_issue_a_sweep_of_several_groups_passes_a_tie`.
+**Left.** A sweep of several groups does not wait, since it holds offers elsewhere. If it died instead, one key's failing sweeps could have it refused; that was not built. Expected to fail: `a_sweep_of_several_groups_passes_a_tie`.
 A tie whose fill is in doubt is passed too, like [any granted size](order-passes-size-that-comes-back.md). It can last as long as a partition.
+
+## In format 8
+
+In [the line](../1510-one-line-for-each-book.md) no sweep passes picks for a worse price: it waits or dies. The test passes, as `no_sweep_of_several_groups_passes_a_tie_for_a_worse_price`. No order passes a pick at all, and ends as `contended` once it has waited 2.25 s. A sweep can still [pass an older offer at the same price](sweep-passes-an-older-offer-at-its-price.md).

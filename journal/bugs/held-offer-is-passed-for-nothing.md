@@ -1,6 +1,6 @@
 # An order passes a held offer, and the holder takes nothing
 
-**Partly fixed.** Found by a tester on real peers, four times of four, and by the outside checker ([1201](../1201-the-checkers-rare-failures.md)). It needs no fault.
+**Fixed.** Found by a tester on real peers, four times of four, and by the outside checker ([1201](../1201-the-checkers-rare-failures.md)). It needs no fault.
 
 **How it showed.** An edit that crosses holds the best bid, at 100, while it waits for its fence or the market's delay. A later ioc passed that bid and sold at 96. The edit's old ask was then bought, so the edit placed nothing. With a second key anyone could do this on purpose.
 
@@ -17,5 +17,9 @@ An order that has waited can also pass an offer which came after it, and which a
 
 **Tests,** in `market`'s `turns`. `no_order_passes_a_better_offer_whose_holder_then_places_nothing` and those after it pass. These are expected to fail:
 
-- `known_issue_a_sweep_or_an_order_with_seconds_to_live_passes_a_held_offer`
-- `known_issue_an_order_passes_a_holder_that_waits_for_an_edit_of_the_offer_which_it_takes`
+- `a_sweep_or_an_order_with_seconds_to_live_passes_a_held_offer`
+- `an_order_passes_a_holder_that_waits_for_an_edit_of_the_offer_which_it_takes`
+
+## In format 8
+
+Nothing is held any more: [the line](../1510-one-line-for-each-book.md) has every later order and sweep wait. Both tests above now pass, as `no_sweep_or_order_with_seconds_to_live_passes_an_offer_that_an_edit_wants` and `no_order_passes_an_ask_that_stays_though_two_edits_ahead_of_it_need_each_other`. In the second the ioc may now pay 108, since the bid's edit takes the ask at 105 first.

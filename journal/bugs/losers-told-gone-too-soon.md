@@ -36,3 +36,7 @@ A sender that is ahead of its keeper likewise turns `not_enough_offered` into `g
 The checker found one more way, after all peers were killed. A sender heard the winner's grant, the losers' rulings and the winner's abort together. The engine applies a whole extract before the ledger follows its events, so at the rulings it had already forgotten the grant, and no fill seemed to have the ask. A loser now also waits for each claim that has ended in the engine and not yet in the ledger, which takes no time.
 
 We first guessed that a claim which has been given up records no grant. A test for that passed with no fix. The test is `healings::a_loser_is_not_told_*`.
+
+## In format 8
+
+No offer is set aside, since [a self-trade now ends the newer order](../1511-a-self-trade-ends-the-newer-order.md). So no take is told `offer_gone` of one.

@@ -176,7 +176,6 @@ async def test_pages_of_orders_lose_none(exchange: Any) -> None:
 
 async def test_a_sweep_is_an_order_in_each_of_its_markets(dev: Dev, trader: NewTrader) -> None:
     maker, sweeper = await trader(), await trader()
-    own = await sweeper.create_order(MARKET, "limit", "sell", "0.1", 990)
     await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     await maker.create_order("GOLD/EUR", "limit", "buy", 1, 2000)
     legs = [hl.Leg(MARKET, "buy", "0.1", 1000)] * 2 + [hl.Leg("GOLD/EUR", "sell", 1, 2000)]
@@ -189,7 +188,7 @@ async def test_a_sweep_is_an_order_in_each_of_its_markets(dev: Dev, trader: NewT
         watching = asyncio.ensure_future(until(venue.watch_orders, lambda o: len(closed(o)) == 2))
         await asyncio.sleep(0)
         swept = await sweeper.sweep(legs, client_id="s")
-        assert (len(swept), swept.cancelled_own) == (3, (own.id,))
+        assert len(swept) == 3
         watched = await watching
         ends = [o["status"] for o in watched if o["id"] == swept.id and o["status"] != "open"]
         assert ends == ["closed"] * 2

@@ -280,11 +280,13 @@ async def test_an_edit_counts_what_has_filled(trader: NewTrader) -> None:
     assert (full.amount, full.counted) == (1, 0)
 
 
-async def test_an_order_names_the_own_offers_that_it_cancels(trader: NewTrader) -> None:
+async def test_an_order_ends_at_an_own_offer_and_that_stays(trader: NewTrader) -> None:
     client = await trader()
     ask = await client.create_order(MARKET, "limit", "sell", 1, 1000)
-    bid = await client.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
-    assert (bid.filled, bid.cancelled_own) == (0, (ask.id,))
+    with pytest.raises(hl.Refused) as refusal:
+        await client.create_order(MARKET, "limit", "buy", 1, 1000, time_in_force="IOC")
+    assert refusal.value.reason == "self_trade"
+    assert [order.id for order in await client.fetch_open_orders(MARKET)] == [ask.id]
 
 
 async def test_a_revoke_says_whether_the_key_had_been_granted(trader: NewTrader) -> None:

@@ -363,11 +363,11 @@ async def test_an_edit_keeps_what_it_does_not_name(trader: NewTrader) -> None:
     await other.create_order(MARKET, "limit", "sell", 1, 110, time_in_force="FOK")
     ended = await client.fetch_order(new.id)
     assert (ended.status, ended.filled, ended.timestamp) == ("closed", 1, new.timestamp)
-    # An edit is still post-only, so at the ask's price it ends its old offer and places nothing.
+    # An edit is still post-only, so at the ask's price it is refused, and its old offer stays.
     old = await client.create_order(MARKET, "limit", "buy", 1, 100, time_in_force="PO")
-    crossing = await client.edit_order(old.id, MARKET, "limit", "buy", price=200)
-    assert (crossing.status, crossing.filled, crossing.reason) == ("canceled", 0, "would_take")
-    assert await client.fetch_open_orders(MARKET) == []
+    with pytest.raises(hl.Refused, match="would_take"):
+        await client.edit_order(old.id, MARKET, "limit", "buy", price=200)
+    assert [order.id for order in await client.fetch_open_orders(MARKET)] == [old.id]
 
 
 async def test_a_key_with_no_grant_is_not_told_that_anothers_payment_was_refused(

@@ -47,7 +47,7 @@ formats! {
         Entered(Ticket, Entry), Released(Ticket), Bound { picks: u16, fill: Result<FillId, Reason> },
         FillEnded(FillId), Unbound, Heard(u64), Down(Reason), Up, Waits { ticket: Ticket, holds: bool },
         Swept { picks: Vec<(u16, Pick)>, own_offers: Vec<Id> }, SweepEnded { ticket: Ticket, has_settled: bool },
-        Uncrosses,
+        Uncrosses, Barred(Ticket),
     }
     #[derive(Copy, PartialOrd, Ord)] pub struct Ticket { pub side: Side, pub number: u64 }
 }

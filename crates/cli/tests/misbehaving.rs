@@ -201,7 +201,7 @@ async fn an_equivocator_leaves_a_file_that_anyone_can_verify() {
 }
 
 #[tokio::test]
-async fn a_cross_between_parted_groups_is_not_denied_and_own_offers_leave_it_together() {
+async fn a_cross_between_parted_groups_is_not_denied_and_clears_at_the_healing() {
     let dev = Dev::start().await;
     let (client, [maker, other]) = (dev.client(8), [0, 1].map(|n| Trader::new(trader_key(n))));
     let part = |is_parted: bool| {
@@ -210,15 +210,6 @@ async fn a_cross_between_parted_groups_is_not_denied_and_own_offers_leave_it_tog
         (4..8).for_each(|peer| dev.inject(peer, Fault::Filter(filter.clone())));
     };
     part(true);
-    let ask = |price| {
-        (
-            harbourline_types::Action::Place(order(Side::Sell, price, TimeInForce::Gtc)),
-            Default::default(),
-        )
-    };
-    for sent in client.send(&maker, (6_001..6_101).map(ask).collect()).await.unwrap() {
-        sent.unwrap().answer().await.unwrap();
-    }
     let sell = client.place(&other, order(Side::Sell, 6_200, TimeInForce::Gtc)).await.unwrap();
     let buy = client.place(&maker, order(Side::Buy, 6_300, TimeInForce::Gtc)).await.unwrap();
     let mut command = harbourline();
@@ -230,7 +221,5 @@ async fn a_cross_between_parted_groups_is_not_denied_and_own_offers_leave_it_tog
     part(false);
     let is_clear = async || client.book(MARKET, 1).await.is_ok_and(|book| book.asks.is_empty());
     eventually("the book to clear", is_clear).await;
-    let history = client.history(GroupId(0), maker.account(), None, 64).await.unwrap().commits;
-    assert!(history.len() < 10, "the maker's asks took {} commits to close", history.len());
     dev.audit();
 }

@@ -478,22 +478,13 @@ fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
     let bid = dev.id("bob", &format!("buy BTC/EUR 1 59600 --replaces {bid} --full-size"));
     let after = dev.json("bob", "orders");
     assert_eq!((&after[0]["expires"], &after[0]["size"]), (&before[0]["expires"], &json!("1.000")));
-    // It is still post-only, so at the ask's price it ends its old offer and places nothing.
-    let crossing = dev.json("bob", &format!("edit {bid} --price 60000"));
-    assert_eq!(
-        [&crossing["status"], &crossing["reason"]],
-        ["unfilled", "would_take"],
-        "{crossing}"
-    );
-    assert_eq!(dev.open_orders("bob"), 0);
+    // It is still post-only, so at the ask's price it is refused, and its old offer stays.
+    dev.fails("bob", &format!("edit {bid} --price 60000"), "would have taken");
+    assert_eq!(dev.open_orders("bob"), 1);
     dev.fails("bob", &format!("edit {ask} --price 60000"), "not one of this account's");
 
-    let own = dev.json("alice", "buy BTC/EUR 1 60000 --tif ioc --save own.json");
-    assert_eq!(own["own_offers_cancelled"], json!([ask]));
-    assert_eq!(
-        dev.json("alice", "verify own.json")["records"][0]["own_offers_ending"],
-        json!([ask])
-    );
+    dev.fails("alice", "buy BTC/EUR 1 60000 --tif ioc", "with its owner's own");
+    assert_eq!(dev.open_orders("alice"), 1);
 }
 
 #[test]

@@ -29,7 +29,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "answer Refused Superseded",
         "answer Duplicate",
         "fills counted",
-        "own offer named",
+        "close SelfTrade",
         "book Down",
         "book Swept",
         "panel commits",
@@ -189,7 +189,7 @@ fn the_seeds_of_a_late_repeat_and_of_a_twins_stall_keep_every_promise() {
 }
 
 #[test]
-fn the_audit_follows_a_book_through_false_entries_and_offers_that_die_aside() {
+fn the_audit_follows_a_book_through_false_entries() {
     for seed in [20_000_027, 20_000_035, 20_000_066, 20_000_140, 20_000_993, 23_002_752] {
         simulate(seed, &[], false).unwrap();
     }

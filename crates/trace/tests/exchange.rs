@@ -87,11 +87,11 @@ fn an_offer_expires() {
 }
 
 #[test]
-fn an_order_cancels_its_owners_offer_and_goes_on() {
+fn an_order_ends_at_its_owners_offer_and_that_stays() {
     let lines = [(0, "sell", 5), (1, "sell", 6), (0, "buy", 6), (2, "buy", 6)];
     let (fills, balances) =
         trade(&lines.map(|(trader, side, price)| offer(trader, side, 1, price)));
-    assert_eq!((fills, &balances["0"]), (vec![0, 0, 1, 0], &json!({"A": 101, "B": 94})));
+    assert_eq!((fills, &balances["0"]), (vec![0, 0, 0, 1], &json!({"A": 99, "B": 105})));
 }
 
 fn edit(old: u64, offer: Value) -> Value {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Placing {
     pub party: Party,
+    /// Only the audit of format 7 reads it.
     pub signer: KeyMark,
     /// By which a stop tells whether it was signed earlier.
     pub serial: Serial,
@@ -50,7 +51,7 @@ pub enum Entry {
     },
     Replace(Box<Replacing>),
     Stop(Box<Stop>),
-    /// The key's orders no longer count as signed by it.
+    /// Format 7 only. The key's orders no longer count as signed by it.
     Revoked {
         market: MarketId,
         owner: Account,
@@ -58,14 +59,14 @@ pub enum Entry {
     },
     /// Only a keeper makes these, for either side.
     Sweep(Box<Sweeping>),
-    /// Lets an offer that is [aside](Ruling::Aside) end. The sender enters one as soon as it hears of that.
+    /// Format 7 only. Lets an offer that is [aside](Ruling::Aside) end. The sender enters one as soon as it hears of that.
     Displace {
         market: MarketId,
         side: Side,
         offer: ActionId,
     },
-    /// The keeper enters one for each such offer, and it waits as a cancel does. It then ends the offer if
-    /// the above has come, and otherwise puts it back.
+    /// Format 7 only. The keeper enters one for each such offer, and it waits as a cancel does. It then ends
+    /// the offer if the above has come, and otherwise puts it back.
     Restore {
         market: MarketId,
         side: Side,
@@ -173,6 +174,20 @@ impl Entry {
         }
     }
 
+    /// The one order that it ends, reduces or replaces.
+    pub fn target(&self) -> Option<ActionId> {
+        match self {
+            Entry::End { order, .. } | Entry::Reduce { order, .. } => Some(*order),
+            Entry::Replace(replacing) => Some(replacing.old),
+            _ => None,
+        }
+    }
+
+    /// Whether only format 7 made it, in which an order ended the offers of its owner's that it met.
+    pub fn is_obsolete(&self) -> bool {
+        matches!(self, Entry::Revoked { .. } | Entry::Displace { .. } | Entry::Restore { .. })
+    }
+
     /// Whether it waits for the market's delay and any fence, as all do that take an offer back.
     pub fn is_end(&self) -> bool {
         !matches!(
@@ -183,7 +198,7 @@ impl Entry {
 }
 
 impl crate::Message {
-    /// The offers that it says their owners' orders have passed, and that are to end for that (D8).
+    /// The offers that a group of format 7 says their owners' orders have passed, and that are to end (D25).
     pub fn passed_offers(&self) -> Vec<ActionId> {
         const PASSED: Ruling = Ruling::Ended(Ending::Closed(CloseCause::SelfTrade));
         let displaced = |entry: &Entry| match entry {
@@ -239,12 +254,12 @@ pub enum Ruling {
     /// The most that it may fill by itself, after a reduction or as a replacement. `counted` is what
     /// had been picked of the orders that it replaced.
     Sized { lots: Lots, counted: Lots },
-    /// It has gone past this offer of its owner's, which is now aside.
+    /// Format 7 only. It has gone past this offer of its owner's, which is now aside.
     Passed(ActionId),
     /// No further pick will name it.
     Ended(Ending),
-    /// An order of its owner's has passed it. Until an [`Entry::Restore`] only a sweep can take it, or in a
-    /// market with a delay any other owner's order.
+    /// Format 7 only. An order of its owner's has passed it. Until an [`Entry::Restore`] only a sweep can take
+    /// it, or in a market with a delay any other owner's order.
     Aside,
 }
 
@@ -268,7 +283,7 @@ pub struct Swept {
     pub party: Party,
     /// Each with its leg's position.
     pub picks: Vec<(u16, Pick)>,
-    /// The offers of its owner's that it has passed. They end if it settles.
+    /// Empty since format 8. The offers of its owner's that it had passed, which ended if it settled.
     pub own_offers: Vec<ActionId>,
 }
 
@@ -342,7 +357,8 @@ pub enum Move {
     /// From here on nothing is picked, and an order that cannot rest is refused for this reason.
     Down(Reason),
     Up,
-    /// An order begins to wait, or lets go of what it held and waits on. It may hold what it would take.
+    /// An order begins to wait or gives up its turn, or an edit's own wait is over. While it `holds` its turn, it
+    /// is ahead of all that have arrived later.
     Waits {
         ticket: Ticket,
         holds: bool,
@@ -359,22 +375,17 @@ pub enum Move {
     },
     /// The book takes one step to clear a cross (D16). Any picks of that follow.
     Uncrosses,
+    /// This entry, which is released next, may not take. It has lost its turn, or has no room to wait (D12, D24).
+    Barred(Ticket),
 }
 
-/// An order that expires within this time could do so while it waits, so it holds nothing. Otherwise it
-/// could hide the best offers at no risk.
-pub const LEAST_LIFE_TO_HOLD_MS: Millis = 4_500;
+/// A new order that would have to wait behind this many orders and sweeps is refused (D24).
+pub const MOST_WAITING_ORDERS: usize = 4_096;
 
 /// A fok that meets this many offers is *large*. Once an owner's large foks have met [`FOK_SHARE`] offers of
 /// one book in a commit, its others are refused as contended, since one that fails costs it nothing (D24).
 pub const LARGE_FOK: usize = 32;
 pub const FOK_SHARE: usize = 1_000;
-
-/// Whether `price` is over 5% from that of a `hidden` offer: one that a sweep has picked, or that a waiting
-/// order holds. No order passes it to trade or rest at such a price, or anyone could hide a book at no risk.
-pub fn is_far_from(hidden: Ticks, price: Ticks) -> bool {
-    hidden.abs_diff(price) > hidden / 20
-}
 
 /// The most bytes of entries, replies or moves in one record.
 pub const PART_BYTES: usize = 1 << 20;

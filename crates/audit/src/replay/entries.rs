@@ -1,6 +1,7 @@
 //! A paying group gives its books the orders that were signed, in order of escrow, and no end that
 //! nobody asked for (D2). A sender also leaves what its keepers' histories must be held against.
 
+use super::rule::{Has, Rule};
 use super::{Replay, actions::Signed, orders::Order};
 use crate::Map;
 use crate::sides::{Answer, Sent, Trace};
@@ -55,13 +56,11 @@ impl Signing {
     pub fn of(party: Party, signed: &Signed) -> Option<Signing> {
         let (limit, tif, expires_at, named, old) = match signed.action {
             Action::Place(ref order) => {
-                let rests = matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
-                (order.limit, order.tif, order.expires_at.filter(|_| rests), None, order.replaces)
+                (order.limit, order.tif, order.expires_at, None, order.replaces)
             }
             Action::Take { limit, offer, .. } => (limit, TimeInForce::Ioc, None, Some(offer), None),
             _ => return None,
         };
-        let expires_at = expires_at.filter(|time| *time != Millis::MAX);
         let (signer, serial) =
             (KeyMark::of_signer(&party.owner, signed.delegate), Serial::of(signed.stamp));
         let order =
@@ -246,8 +245,14 @@ impl Replay {
             || size < signed.order.limit.lots && is_reduced)
             && (counted == 0 || escrowed.map_or(signed.is_edit(), has_counted));
         let limit = Limit { lots, ..signed.order.limit };
+        // Format 7 kept the expiry of an order that never rests from its book.
+        let is_heeded = self.rules.has(Rule::OneLine)
+            || matches!(entered.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
+        let expiry = |time: Option<Millis>| time.unwrap_or(Millis::MAX);
+        let (date, expires_at) = (entered.date, entered.expires_at);
         let is_signed = is_sized
-            && *entered == Placing { limit, counted, date: entered.date, ..signed.order }
+            && expiry(expires_at) == expiry(signed.order.expires_at.filter(|_| is_heeded))
+            && *entered == Placing { limit, counted, date, expires_at, ..signed.order }
             && replaces.is_none_or(|_| replaces == signed.replaces);
         require!(is_signed, Signed, "{id} is entered otherwise than as signed");
         self.unentered

@@ -2,7 +2,8 @@
 //! that the commit has granted, picked, ruled or closed is held against those (D23).
 
 use super::Replay;
-use crate::book::{Attempt, Book, Bound, Untold, Wait};
+use super::rule::{Has, Rule};
+use crate::book::{Book, Bound, Untold, Wait};
 use crate::sides::{Shortfall, Trace};
 use crate::violation::{Check, Violation, fault, require};
 use crate::{Map, Set};
@@ -10,7 +11,7 @@ use harbourline_types::book::{
     Ending, Entry, Move, Pick, Picks, Ran, Replies, Reply, Ruling, Sweeping, Ticket,
 };
 use harbourline_types::{
-    ActionId, CloseCause, FillId, GroupId, Lots, MarketId, Millis, RecordRef, Side, Trade,
+    ActionId, CloseCause, FillId, GroupId, Lots, MarketId, Millis, Reason, RecordRef, Side, Trade,
 };
 use std::collections::BTreeMap;
 
@@ -136,16 +137,18 @@ impl Replay {
     pub(super) fn run_books(&mut self) -> Result<(), Violation> {
         let mut said = std::mem::take(&mut self.keeping.commit);
         let mut books = std::mem::take(&mut self.keeping.books);
-        said.moves.keys().for_each(|market| _ = books.entry(*market).or_default());
+        let new = || Book::new(self.rules.has(Rule::OneLine));
+        said.moves.keys().for_each(|market| _ = books.entry(*market).or_insert_with(new));
         for (&market, book) in &mut books {
             let sender = self.genesis.pair(market).quote;
-            book.begin_commit(self.time, self.genesis.cancel_wait(market).delay > 1);
+            let has_delay = self.genesis.cancel_wait(market).delay > 1;
+            book.rules.begin_commit(self.time, has_delay);
             let (at, moves) = said.moves.remove(&market).unwrap_or((self.at, Vec::new()));
             self.at = at;
             let mut moves = moves.into_iter();
             let followed =
                 moves.try_for_each(|next| self.follow((market, sender), book, next, &mut said));
-            followed.and_then(|()| book.come_to_rest()).map_err(|fault| fault.at(at))?;
+            followed.and_then(|()| book.rules.come_to_rest()).map_err(|fault| fault.at(at))?;
             self.take_rulings(sender, book);
         }
         self.keeping.books = books;
@@ -183,7 +186,7 @@ impl Replay {
                 | Move::Bound { .. }
                 | Move::Swept { .. }
         ) {
-            book.come_to_rest()?;
+            book.rules.come_to_rest()?;
         }
         match next {
             Move::Entered(ticket, entry) => {
@@ -196,21 +199,22 @@ impl Replay {
                     Side::Sell => self.check_entry(&entry, ticket.number)?,
                     Side::Buy => {
                         self.check_bid(sender, &entry)?;
-                        said.arrived.push((sender, Trace::new(ticket.number, &entry, book.heard)));
+                        said.arrived
+                            .push((sender, Trace::new(ticket.number, &entry, book.rules.heard())));
                         let untold = &mut self.keeping.senders.entry(sender).or_default().untold;
                         entry.placing().inspect(|new| untold.enter(ticket.number, new.party.order));
                     }
                 }
                 let wait = self.wait_of((sender, book), ticket, &entry);
-                book.enter(ticket, entry, wait)?;
+                book.rules.enter(ticket, entry, wait)?;
             }
-            Move::Released(ticket) => book.release(ticket)?,
+            Move::Released(ticket) => book.rules.release(ticket)?,
             Move::Bound { picks, fill: Err(_) } => {
-                let bound = book.pick(market, picks)?;
-                book.leave_unbound(bound.picks);
+                let bound = book.rules.pick(market, picks)?;
+                book.unbound.push_back(bound.picks);
             }
             Move::Bound { picks, fill: Ok(fill) } => {
-                let bound = book.pick(market, picks)?;
+                let bound = book.rules.pick(market, picks)?;
                 let stated = said.picks.remove(&(fill, market)).map(|(_, picks)| picks);
                 let due = &bound.picks;
                 let is_same =
@@ -224,28 +228,34 @@ impl Replay {
                 let (bound, trades) =
                     found.ok_or_else(|| fault!(Priority, "fill {fill} has not just ended"))?;
                 let settled = self.check_settled((fill, sender), &bound, &trades);
-                book.end_picks(&bound.picks, &settled);
+                book.rules.end_picks(&bound.picks, &settled);
             }
-            Move::Unbound => book.return_unbound()?,
+            Move::Unbound => {
+                let picks = book.unbound.pop_front();
+                book.rules.end_picks(
+                    &picks.ok_or_else(|| fault!(Priority, "no picks lack a fill"))?,
+                    &[],
+                );
+            }
             Move::Heard(question) => {
                 let is_asked = question <= self.keeping.senders.entry(sender).or_default().asked;
                 require!(is_asked, Priority, "question {question} is answered before it is asked");
-                book.heard = book.heard.max(question);
                 let Sender { asked, asked_at, .. } = self.keeping.senders[&sender];
-                book.check_restored(if question == asked { asked_at } else { 0 })?;
+                book.rules.hear(question, if question == asked { asked_at } else { 0 })?;
                 let kept = self.evidence.kept.entry(sender).or_default();
                 kept.heard = kept.heard.max(question);
             }
-            Move::Down(reason) => book.set_down(Some(reason)),
-            Move::Uncrosses => book.uncross()?,
-            Move::Up => book.set_down(None),
-            Move::Waits { ticket, holds } => book.note_wait(ticket, holds)?,
+            Move::Down(reason) => book.rules.set_down(Some(reason)),
+            Move::Uncrosses => book.rules.uncross()?,
+            Move::Barred(ticket) => book.rules.bar(ticket)?,
+            Move::Up => book.rules.set_down(None),
+            Move::Waits { ticket, holds } => book.rules.note_wait(ticket, holds)?,
             Move::Swept { picks, own_offers } => {
                 self.evidence.passed.extend(&own_offers);
-                book.sweep(picks, own_offers)?
+                book.rules.sweep(picks, own_offers)?
             }
             Move::SweepEnded { ticket, has_settled } => {
-                let Attempt { sweep, picks, .. } = book.end_sweep(ticket, has_settled)?;
+                let (sweep, picks) = book.rules.end_sweep(ticket, has_settled)?;
                 said.swept.insert((sweep.fill, market));
                 if has_settled {
                     self.check_swept(sender, &sweep, picks)?;
@@ -257,7 +267,7 @@ impl Replay {
 
     /// Whatever a sender says, its entries concern only its own bids (D20).
     fn check_bid(&self, sender: GroupId, entry: &Entry) -> Check {
-        let target = crate::book::target_of(entry);
+        let target = entry.target();
         let is_bid = |new: &harbourline_types::book::Placing| {
             new.party.order.group == sender && new.limit.side == Side::Buy
         };
@@ -267,12 +277,13 @@ impl Replay {
         Ok(())
     }
 
-    /// D8, D10, D17.
+    /// D10, D17.
     fn wait_of(&mut self, (sender, book): (GroupId, &Book), ticket: Ticket, entry: &Entry) -> Wait {
         let wait = self.genesis.cancel_wait(entry.market());
         let lapses = self.time.saturating_add(self.genesis.timings.longest_fence_ms());
         let question = self.keeping.senders.entry(sender).or_default().asked + 1;
-        let is_delayed = wait.delay > 1 && !(ticket.side == Side::Buy && book.is_cut_off());
+        let is_cut_off = book.rules.down() == Some(Reason::GroupUnreachable);
+        let is_delayed = wait.delay > 1 && !(ticket.side == Side::Buy && is_cut_off);
         Wait {
             delayed_until: if is_delayed { self.time.saturating_add(wait.delay) } else { 0 },
             fence: (ticket.side == Side::Sell && entry.is_end()).then_some((question, lapses)),
@@ -328,13 +339,16 @@ impl Replay {
     }
 
     fn take_rulings(&mut self, sender: GroupId, book: &mut Book) {
-        for displaced in book.displaced.drain(..) {
+        for displaced in book.rules.take_displaced() {
             self.evidence.kept.entry(sender).or_default().displaced.push(displaced);
         }
         let untold = &mut self.keeping.senders.entry(sender).or_default().untold;
-        for (bid, ruling) in book.take_rulings() {
+        for (bid, ruling) in book.rules.take_rulings() {
             if ruling == Ruling::Ended(Ending::Closed(CloseCause::SelfTrade)) {
                 self.evidence.passed.insert(bid.id);
+            }
+            if bid.id.group != sender {
+                continue;
             }
             untold.push(bid.id, ruling);
             // A reduction that its sender has done alone may still end it (D18).
@@ -370,7 +384,7 @@ impl Replay {
     fn check_closes(&self, said: &Said) -> Result<(), Violation> {
         let books = &self.keeping.books;
         let is_offered =
-            |(_, market, ask): &&(_, _, _)| books.get(market).is_some_and(|it| it.has(ask));
+            |(_, market, ask): &&(_, _, _)| books.get(market).is_some_and(|it| it.rules.has(ask));
         match said.closed.iter().find(is_offered) {
             Some((at, _, ask)) => {
                 Err(fault!(StaysFillable, "{ask} is closed, though its book has not ended it")

@@ -49,6 +49,8 @@ pub(super) enum Rule {
     LapsesByMarket,
     /// A market's keeper picks every trade from one book (D4).
     OneBook,
+    /// A book runs its entries from one line, and a self-trade ends the newer order (D8, D10).
+    OneLine,
     /// A switch that has fired stops no market again (O8).
     SingleFirings,
     /// Client ids that look alike are one (O9).
@@ -78,6 +80,7 @@ impl Has for Rules {
             SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
             OneBook => 7,
+            OneLine => 8,
             SingleFirings | IdsByLook | OrdersApart | CitedMarks | DatedRenewals
             | FoundersSwitches => 7,
         };

@@ -21,7 +21,6 @@ fn any_order(rng: &mut ChaCha8Rng) -> Placing {
     use TimeInForce::*;
     let side = if rng.random_bool(0.9) { Side::Buy } else { Side::Sell };
     Placing {
-        signer: key(rng.random_range(0..2)),
         serial: (rng.random_range(0..2), number(rng)).into(),
         date: number(rng),
         counted: if rng.random_bool(0.2) { number(rng) } else { 0 },
@@ -65,7 +64,7 @@ fn no_entries_of_a_sender_panic_a_book_or_change_its_asks() {
         let (mut fills, mut undone) = (Vec::<Picks>::new(), BTreeSet::new());
         let mut picked = BTreeMap::<ActionId, Lots>::new();
         for step in 0.. {
-            let events = if !fills.is_empty() && (step >= 200 || rng.random_bool(0.3)) {
+            let mut events = if !fills.is_empty() && (step >= 200 || rng.random_bool(0.3)) {
                 let picks = fills.swap_remove(rng.random_range(0..fills.len()));
                 let asks =
                     |pick: &Pick| if picks.side == Side::Buy { pick.maker } else { picks.taker };
@@ -89,13 +88,15 @@ fn no_entries_of_a_sender_panic_a_book_or_change_its_asks() {
             if step == 199 {
                 rig.restore();
                 let all = Scope::AllButFrom(Serial::default());
-                rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
-                (1..3).for_each(|owner| _ = rig.enter(Side::Buy, &stop(owner, all), 0));
+                events.extend(
+                    rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now)),
+                );
+                (1..3).for_each(|owner| events.extend(rig.enter(Side::Buy, &stop(owner, all), 0)));
             }
             for event in events {
                 match event {
                     Event::Ruled(side, ..) => assert_eq!(side, Side::Buy),
-                    Event::Done(ticket) => assert!(undone.remove(&ticket) || step >= 200),
+                    Event::Done(ticket) => assert!(undone.remove(&ticket) || step >= 199),
                     Event::Picked(picks) => {
                         for pick in &picks.picks {
                             let ask =

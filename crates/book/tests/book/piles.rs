@@ -51,14 +51,12 @@ fn a_large_order_takes_in_portions_and_no_later_entry_passes_it() {
 }
 
 #[test]
-fn so_does_one_that_ends_a_pile_of_its_owners_offers() {
+fn an_order_stops_at_the_first_of_a_pile_of_its_owners_offers() {
     let mut rig = pile(|ask| ask);
     let events = rig.place(ioc(PILE + 1, 1, 1));
-    let (events, _) = drain(&mut rig, events);
-    assert_eq!(ruling(&events, PILE + 1), Some(Ruling::Ended(Ending::Ran)));
-    assert_eq!(rig.book.best(Side::Sell), None);
-    (1..=PILE).for_each(|number| _ = rig.displace(Side::Sell, number));
-    assert_eq!(rig.book.offers(Side::Sell), 0);
+    let stopped = Ruling::Ended(Ending::Closed(CloseCause::SelfTrade));
+    assert_eq!((ruling(&events, PILE + 1), rig.book.take_visits()), (Some(stopped), 1));
+    assert_eq!(rig.book.offers(Side::Sell), PILE as usize);
 }
 
 #[test]
@@ -114,7 +112,7 @@ fn dead_offers_cost_nothing_until_they_are_in_the_way_and_are_closed_at_the_call
 }
 
 #[test]
-fn many_stops_and_revocations_under_way_end_exactly_what_each_covers_and_are_then_forgotten() {
+fn many_stops_under_way_end_exactly_what_each_covers_and_are_then_forgotten() {
     for_each_seed(200, |seed| {
         let (mut rng, mut rig) = (rand_chacha::ChaCha8Rng::seed_from_u64(seed), Rig::new());
         let mut live = Vec::<Placing>::new();
@@ -148,17 +146,6 @@ fn many_stops_and_revocations_under_way_end_exactly_what_each_covers_and_are_the
 }
 
 #[test]
-fn a_revocation_holds_for_offers_that_its_pass_has_yet_to_reach() {
-    let mut rig = pile(|ask| Placing { signer: key(1), ..ask });
-    rig.enter(Side::Sell, &Entry::Revoked { market: MARKET, owner: account(1), key: key(1) }, 0);
-    let take = Placing { signer: key(1), named: Some(id(PILE)), ..ioc(0, 1, 1) };
-    let refusal = Some(Ruling::Ended(Ending::Refused(Reason::SelfTrade)));
-    assert_eq!(ruling(&rig.place(take), 0), refusal);
-    rig.call(|book, now| _ = book.close_dead(usize::MAX, now));
-    assert_eq!((ruling(&rig.place(take), 0), rig.book.next_timer()), (refusal, None));
-}
-
-#[test]
 fn a_pile_of_waiting_ends_costs_other_entries_nothing() {
     let mut rig = pile(|ask| ask);
     (1..=PILE).for_each(|number| _ = rig.enter(Side::Sell, &end(number), 1));
@@ -174,13 +161,78 @@ fn a_pile_of_waiting_ends_costs_other_entries_nothing() {
 }
 
 #[test]
-fn past_the_room_for_waiters_an_order_passes_a_sweep() {
+fn past_the_room_for_waiters_an_order_is_refused() {
     let mut rig = Rig::new();
     rig.place(order(1, 1, (Side::Sell, 100, 1)));
-    rig.place(order(2, 1, (Side::Sell, 101, 2_000)));
-    rig.sweep(sweeping(order(3, 2, (Side::Buy, 100, 1)), 0));
-    let taken = (4..).map(|number| trades(&rig.place(ioc(number, 3, 1))));
-    assert_eq!(taken.take_while(Vec::is_empty).count(), 1_024);
+    rig.place(order(2, 1, (Side::Sell, 101, 9_000)));
+    let (sweep, _) = rig.sweep(sweeping(order(3, 2, (Side::Buy, 100, 1)), 0));
+    let rulings = (4..9_000).map(|number| ruling(&rig.place(ioc(number, 3, 1)), number));
+    let first = rulings.enumerate().find_map(|(before, ruling)| Some((before, ruling?)));
+    assert_eq!(
+        first,
+        Some((MOST_WAITING_ORDERS, Ruling::Ended(Ending::Refused(Reason::Contended))))
+    );
+    rig.book.take_visits();
+    let events = rig.call(|book, now| book.sweep_ended(sweep, false, now));
+    let taken = trades(&drain(&mut rig, events).0);
+    assert_eq!((taken.len(), taken[0]), (MOST_WAITING_ORDERS, (4, 1, 1)));
+}
+
+/// The work of a burst of edits that take, from the first to a sale behind them all.
+fn visits_of_a_burst(edits: u64) -> usize {
+    let mut rig = Rig::new();
+    rig.place(order(0, 9, (Side::Buy, 100, 1_000_000)));
+    (1..=edits).for_each(|old| _ = rig.place(order(old, 1, (Side::Sell, 300, 1))));
+    rig.book.take_visits();
+    for old in 1..=edits {
+        rig.enter(Side::Sell, &replace(old, order(edits + old, 1, (Side::Sell, 100, 1))), 1);
+    }
+    let sale = Placing { tif: TimeInForce::Ioc, ..order(9 * edits, 2, (Side::Sell, 100, 1)) };
+    let mut events = [rig.place(sale), rig.pass(1)].concat();
+    while rig.book.is_busy() {
+        events.extend(rig.pass(1));
+    }
+    assert!(trades(&events).iter().map(|it| it.0).eq((edits + 1..=2 * edits).chain([9 * edits])));
+    rig.book.take_visits()
+}
+
+#[test]
+fn a_burst_of_edits_costs_a_few_visits_each() {
+    for edits in [1_000, 30_000] {
+        assert!(visits_of_a_burst(edits) < 4 * edits as usize);
+    }
+}
+
+#[test]
+fn however_many_sweeps_end_in_a_commit_the_line_is_scanned_once_for_them() {
+    let mut rig = Rig::new();
+    (1..=200).for_each(|number| _ = rig.place(order(number, 1, (Side::Sell, 100, 1))));
+    let sweep = |number| rig.sweep(sweeping(order(number, 2, (Side::Buy, 100, 1)), number)).0;
+    let sweeps = Vec::from_iter((201..=300).map(sweep));
+    (301..2_000).for_each(|number| _ = rig.place(ioc(number, 3, 1)));
+    rig.book.take_visits();
+    rig.now += 1;
+    let mut events = Vec::new();
+    for sweep in sweeps {
+        events.extend(rig.call_alone(|book, now| book.sweep_ended(sweep, false, now)));
+    }
+    assert!(rig.book.take_visits() < 1_000);
+    events.extend(rig.call(|_, _| ()));
+    let taken = trades(&drain(&mut rig, events).0);
+    assert!(taken.into_iter().eq((1..=200).map(|maker| (300 + maker, maker, 1))));
+}
+
+#[test]
+fn a_stop_that_waits_costs_no_more_for_a_pile_of_offers_and_no_later_order_takes_them() {
+    let mut rig = pile(|ask| ask);
+    rig.place(order(PILE + 1, 2, (Side::Buy, 90, 1)));
+    rig.enter(Side::Buy, &replace(PILE + 1, order(PILE + 2, 2, (Side::Buy, 100, 1))), 1);
+    rig.enter(Side::Sell, &stop(1, Scope::AllButFrom(Serial::default())), 0);
+    rig.place(Placing { named: Some(id(PILE)), ..ioc(PILE + 3, 3, 1) });
+    rig.place(ioc(PILE + 4, 3, 5));
+    assert!(rig.book.take_visits() < 10);
+    let events = rig.pass(1);
+    assert_eq!(trades(&drain(&mut rig, events).0), [(PILE + 2, 1, 1)]);
 }
 
 /// A commit has 16,384 visits.

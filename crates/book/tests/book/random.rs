@@ -2,7 +2,7 @@
 
 use crate::naive::Naive;
 use crate::rig::*;
-use harbourline_book::{Event, Swept, Wait};
+use harbourline_book::{Book, Event, Swept, Wait};
 use harbourline_types::book::{Scope, *};
 use harbourline_types::*;
 use rand::seq::IndexedRandom;
@@ -20,8 +20,10 @@ struct Run {
     placed: Vec<Placing>,
     fills: Vec<Picks>,
     sweeps: Vec<Ticket>,
-    /// The offers that have been set aside, and are yet to be restored.
-    passed: Vec<(Side, ActionId)>,
+    /// The wait of each side's last end, which no later one's is shorter than.
+    waits: [Wait; 2],
+    /// Whether a commit may have more calls than one.
+    is_hasty: bool,
     /// How often an end waits, and how often an order is a sweep.
     odds: (f64, f64),
     /// How many of each kind of event there have been.
@@ -43,7 +45,7 @@ fn kind(event: &Event) -> String {
 impl Run {
     fn new(seed: u64) -> Run {
         let odds = [(0.0, 0.0), (0.7, 0.0), (0.3, 0.25), (0.0, 0.35)][seed as usize % 4];
-        let (naive, placed, fills, sweeps, passed, seen) = Default::default();
+        let (naive, placed, fills, sweeps, waits, seen) = Default::default();
         Run {
             rng: ChaCha8Rng::seed_from_u64(seed),
             rig: Rig::new(),
@@ -51,22 +53,27 @@ impl Run {
             placed,
             fills,
             sweeps,
-            passed,
+            waits,
+            is_hasty: seed % 8 >= 4,
             odds,
             seen,
         }
     }
 
-    fn follow(&mut self, events: Vec<Event>) {
+    fn call(&mut self, call: impl Fn(&mut Book, Millis)) {
+        let goes_on = self.is_hasty && self.rng.random_bool(0.7);
+        let events = if goes_on { self.rig.call_alone(call) } else { self.rig.call(call) };
         self.naive.follow(&events);
         assert!(!self.rig.book.is_busy());
-        for side in [Side::Buy, Side::Sell] {
-            assert_eq!(self.rig.book.best(side), self.naive.best(side));
+        if !goes_on {
+            self.naive.assert_at_rest();
+            for side in [Side::Buy, Side::Sell] {
+                assert_eq!(self.rig.book.best(side), self.naive.best(side));
+            }
         }
         for event in events {
             *self.seen.entry(kind(&event)).or_default() += 1;
             match event {
-                Event::Ruled(side, offer, Ruling::Aside) => self.passed.push((side, offer)),
                 Event::Picked(picks) => self.fills.push(picks),
                 Event::Swept(ticket, Swept::Picked(..) | Swept::Waits(_))
                     if !self.sweeps.contains(&ticket) =>
@@ -100,7 +107,6 @@ impl Run {
         let plain = order(self.rig.entered + 1, 0, (side, price, rng.random_range(1..9)));
         let order = Placing {
             party: Party { owner, ..plain.party },
-            signer: key(rng.random_range(0..3)),
             expires_at: rng
                 .random_bool(0.2)
                 .then(|| self.rig.now + rng.random_range(0..3_000) * rng.random_range(1..4)),
@@ -142,9 +148,7 @@ impl Run {
 
     fn entry(&mut self) -> (Side, Entry) {
         let old = self.recent().filter(|_| self.rng.random_bool(0.35));
-        let Some(Placing {
-            party: Party { order, owner }, limit: Limit { side, .. }, signer, ..
-        }) = old
+        let Some(Placing { party: Party { order, owner }, limit: Limit { side, .. }, .. }) = old
         else {
             if self.rng.random_bool(self.odds.1) {
                 return (Side::Sell, self.sweep());
@@ -152,7 +156,7 @@ impl Run {
             let order = Placing { counted: self.rng.random_range(0..20) / 19, ..self.new_order() };
             return (order.limit.side, place(order));
         };
-        let entry = match self.rng.random_range(0..20) {
+        let entry = match self.rng.random_range(0..18) {
             0..4 => Entry::End { market: MARKET, order },
             4..8 => Entry::Reduce { market: MARKET, order, lots: self.rng.random_range(0..8) },
             8..16 => Entry::Replace(Box::new(Replacing {
@@ -162,23 +166,21 @@ impl Run {
                 most_picked: self.rng.random_range(0..10),
             })),
             16 => stop(owner.0[0], Scope::AllButFrom(self.serial())),
-            17 => stop(owner.0[0], Scope::SessionThrough(self.serial())),
-            _ => Entry::Revoked { market: MARKET, owner, key: signer },
+            _ => stop(owner.0[0], Scope::SessionThrough(self.serial())),
         };
         (side, entry)
     }
 
     fn enter(&mut self, side: Side, entry: Entry) {
-        let mut wait = Wait::default();
-        if self.rng.random_bool(self.odds.0) {
+        let last = &mut self.waits[side as usize];
+        if entry.is_end() && self.rng.random_bool(self.odds.0) {
             let until = self.rig.now + self.rng.random_range(0..3) * 300;
             let fence = self.naive.fence + self.rng.random_range(0..3);
-            wait = Wait { fence: if entry.is_end() { fence } else { 0 }, until };
+            *last = Wait { fence: fence.max(last.fence), until: until.max(last.until) };
         }
-        let ticket = self.rig.ticket(side);
-        let events = self.rig.call(|book, now| book.enter(ticket, &entry, wait, now));
-        self.naive.arrive(ticket, entry, wait);
-        self.follow(events);
+        let (wait, ticket) = (*last, self.rig.ticket(side));
+        self.naive.arrive(ticket, entry.clone(), wait);
+        self.call(|book, now| book.enter(ticket, &entry, wait, now));
     }
 
     fn end_fill(&mut self) {
@@ -191,53 +193,37 @@ impl Run {
             all = (all.0 + pick.lots, all.1 + pick.lots - lots);
         }
         self.naive.end_pick(picks.taker, all.0, all.1);
-        let events = self.rig.call(|book, now| book.picks_ended(&picks, &settled, now));
-        self.follow(events);
+        self.call(|book, now| book.picks_ended(&picks, &settled, now));
     }
 
     fn end_sweep(&mut self) {
         let ticket = self.sweeps.swap_remove(self.rng.random_range(0..self.sweeps.len()));
         let has_settled = self.rng.random_bool(0.4);
         self.naive.end_sweep(ticket, has_settled);
-        let events = self.rig.call(|book, now| book.sweep_ended(ticket, has_settled, now));
-        self.follow(events);
-    }
-
-    /// The sender's word comes before the restoration, after it, or never.
-    fn settle_passed(&mut self) {
-        let (side, offer) = self.passed.swap_remove(self.rng.random_range(0..self.passed.len()));
-        for group in [Side::Buy, Side::Sell, Side::Buy] {
-            if group == Side::Sell {
-                self.enter(group, Entry::Restore { market: MARKET, side, offer });
-            } else if self.rng.random_bool(0.4) {
-                self.enter(group, Entry::Displace { market: MARKET, side, offer });
-            }
-        }
+        self.call(|book, now| book.sweep_ended(ticket, has_settled, now));
     }
 
     fn advance(&mut self, ms: Millis, fences: u64) {
         self.rig.now += ms;
         (self.naive.now, self.naive.fence) = (self.rig.now, self.naive.fence + fences);
-        let events = self.rig.pass(self.naive.fence);
-        self.follow(events);
+        self.naive.place_ends();
+        let fence = self.naive.fence;
+        self.call(|book, now| book.advance(fence, now));
     }
 
     fn close_dead(&mut self, most: usize) {
-        let events = self.rig.call(|book, now| _ = book.close_dead(most, now));
-        self.follow(events);
+        self.call(|book, now| _ = book.close_dead(most, now));
     }
 
     fn set_down(&mut self, down: Option<Reason>) {
         self.naive.down = down;
-        let events = self.rig.call(|book, now| book.set_down(down, now));
-        self.follow(events);
+        self.call(|book, now| book.set_down(down, now));
     }
 
     fn step(&mut self) {
         match self.rng.random_range(0..100) {
             0..12 if !self.fills.is_empty() => self.end_fill(),
             12..17 if !self.sweeps.is_empty() => self.end_sweep(),
-            17..20 if !self.passed.is_empty() => self.settle_passed(),
             20..32 => {
                 let (ms, fences) = (self.rng.random_range(0..400), self.rng.random_range(0..2));
                 self.advance(ms, fences);
@@ -255,12 +241,8 @@ impl Run {
 
     /// Time alone ends every wait. Once all is stopped, the book is empty and wants no more calls.
     fn finish(&mut self) {
+        self.is_hasty = false;
         (0..3).for_each(|_| self.advance(3_000, 3));
-        while let Some((side, offer)) = self.passed.pop() {
-            self.enter(Side::Buy, Entry::Displace { market: MARKET, side, offer });
-            self.enter(Side::Sell, Entry::Restore { market: MARKET, side, offer });
-            (0..3).for_each(|_| self.advance(3_000, 3));
-        }
         assert_eq!(self.rig.book.waiters(), 0);
         self.close_dead(usize::MAX);
         assert!(!self.naive.has_expired_offers());
@@ -287,8 +269,6 @@ fn it_does_what_a_naive_exchange_does_and_so_does_its_restored_twin() {
     let seen = RefCell::new(BTreeMap::<String, usize>::new());
     for_each_seed(1_000, |seed| {
         let mut run = Run::new(seed);
-        run.naive.has_delay = seed % 3 == 0;
-        run.rig.book.set_delayed(run.naive.has_delay);
         run.advance(0, 0);
         (0..300).for_each(|_| run.step());
         run.finish();
@@ -299,6 +279,6 @@ fn it_does_what_a_naive_exchange_does_and_so_does_its_restored_twin() {
     let seen = seen.into_inner();
     println!("{seen:#?}");
     assert!(
-        seen.values().filter(|count| **count > 100).count() >= 26 || std::env::var("SEEDS").is_ok()
+        seen.values().filter(|count| **count > 100).count() >= 24 || std::env::var("SEEDS").is_ok()
     );
 }

@@ -14,10 +14,6 @@ pub fn account(number: u8) -> Account {
     PublicKey([number; 32])
 }
 
-pub fn key(number: u8) -> KeyMark {
-    if number == 0 { KeyMark::OWNER } else { KeyMark::of(&account(2 * number)) }
-}
-
 /// A gtc.
 pub fn order(number: u64, owner: u8, (side, price, lots): (Side, Ticks, Lots)) -> Placing {
     Placing {
@@ -58,7 +54,7 @@ pub fn sweeping(order: Placing, escrowed_at: Millis) -> Sweeping {
         market,
         side,
         party: order.party,
-        signer: order.signer,
+        signer: KeyMark::OWNER,
         escrowed_at,
         legs: vec![SweepingLeg { position: 0, price, lots, named: Vec::from_iter(order.named) }],
         is_alone: false,
@@ -87,7 +83,18 @@ impl Rig {
         self.twin = Some(Book::restore(saved, table));
     }
 
+    /// A call, and then the end of its commit, at which a book that has to makes a new scan.
     pub fn call(&mut self, call: impl Fn(&mut Book, Millis)) -> Vec<Event> {
+        let mut events = self.call_alone(call);
+        for _ in 0..4 {
+            if !self.book.is_busy() && self.book.next_timer().is_some_and(|time| time <= self.now) {
+                events.extend(self.call_alone(|book, now| _ = book.close_dead(0, now)));
+            }
+        }
+        events
+    }
+
+    pub fn call_alone(&mut self, call: impl Fn(&mut Book, Millis)) -> Vec<Event> {
         let events = |book: &mut Book| {
             call(book, self.now);
             Vec::from_iter(std::iter::from_fn(|| book.poll()))
@@ -111,13 +118,6 @@ impl Rig {
 
     pub fn place(&mut self, order: Placing) -> Vec<Event> {
         self.enter(order.limit.side, &place(order), 0)
-    }
-
-    /// Ends an offer that is aside.
-    pub fn displace(&mut self, side: Side, offer: u64) -> Vec<Event> {
-        let (market, offer) = (MARKET, id(offer));
-        self.enter(Side::Buy, &Entry::Displace { market, side, offer }, 0);
-        self.enter(Side::Sell, &Entry::Restore { market, side, offer }, 0)
     }
 
     pub fn sweep(&mut self, sweep: Sweeping) -> (Ticket, Vec<Event>) {

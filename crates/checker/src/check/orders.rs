@@ -145,7 +145,7 @@ impl<'a> Enders<'a> {
             Cause::CancelAll => self.all.contains_key(&(act.request.owner, id.group)),
             Cause::Expired => self.view.has_expired(id, order, time),
             Cause::WouldTake => order.tif == Tif::PostOnly,
-            // `reasons` and `book::hidden` judge these.
+            // `reasons` and `book::line` judge these.
             Cause::SelfTrade | Cause::Delisted | Cause::Contended => true,
             Cause::DeadMansSwitch => {
                 let settings = self.settings.get(&(act.request.owner, id.group));

@@ -108,7 +108,7 @@ fn books<'a>(view: &'a View) -> BTreeMap<(u64, Side), Vec<Rung<'a>>> {
 /// What the keepers' commits show of the moment at which each order ran.
 #[derive(Default)]
 struct Picked {
-    /// Each order, with the offers that had no lot left that was neither picked nor held, once it had run (D4, D12).
+    /// Each order, with the offers that had no lot left for it, once it had run (D4).
     offers: BTreeSet<(Id, Id)>,
     /// The lots that each order picked, whether or not they settled.
     lots: BTreeMap<Id, u64>,
@@ -125,17 +125,17 @@ impl Picked {
                 picked.steps.entry(order.party.order).or_insert(book.now.step);
             }
             let [want] = book.wants(waiter.entry)[..] else { return };
-            let unheld = book.left_for(want, false, picks);
-            // An order that runs as it arrives passes held lots only for others at their price.
-            let could_wait = waiter.entry.placing().is_some_and(|it| book.can_await_holder(it))
-                && waiter.entered.step + 1 == book.now.step;
-            let worst = picks.last().filter(|_| lots_of(picks, None) >= want.limit.lots);
-            let may_pass = |price| !could_wait || worst.is_some_and(|it| it.price == price);
-            let spent = book.within(want).filter(|offer| match offer.is_sure {
-                true if may_pass(offer.order.limit.price) => {
-                    !unheld.iter().any(|it| it.0.id() == offer.id())
-                }
-                _ => offer.free() <= lots_of(picks, Some(offer.id())),
+            // A sweep picks behind what waiting entries want, at the same price (D15).
+            let is_behind = waiter.entry.placing().is_none() && !book.waiters.is_empty();
+            let worst = picks.last().filter(|_| is_behind).map(|it| it.price);
+            let is_barred =
+                waiter.is_barred || waiter.entry.placing().is_some_and(|it| book.has_expired(it));
+            let last = book.last_for(want);
+            let spent = book.within(want).filter(|offer| {
+                is_barred
+                    || last.is_some_and(|last| last < offer.priority)
+                    || offer.free() <= lots_of(picks, Some(offer.id()))
+                    || Some(offer.order.limit.price) == worst
             });
             picked.offers.extend(spent.map(|it| (want.id, it.id())));
             *picked.lots.entry(want.id).or_default() += lots_of(picks, None);

@@ -127,7 +127,7 @@ fn a_pick_that_fails_or_a_market_that_goes_down_with_no_fault_is_caught() {
     is_caught(story.verdict("picks settle"), "went down");
 }
 
-/// An edit of bid 40 waits, and so holds ask 10.
+/// An edit of bid 40 waits, and would take ask 10.
 fn editing(meanwhile: impl Fn(&mut Story)) -> Story {
     let mut story = three_asks(50);
     story.run(placing(40, Buy, 2, 90, Gtc), &[]);
@@ -142,16 +142,15 @@ fn editing(meanwhile: impl Fn(&mut Story)) -> Story {
 #[test]
 fn an_order_or_an_end_that_goes_ahead_of_a_waiting_edit_is_caught() {
     let taking = |taken: Taken| editing(|story| _ = story.buy(50, 1, 101, &[taken]));
-    assert_eq!(taking((20, 1, 100)).verdict("holds are kept"), "");
-    assert_eq!(taking((20, 1, 100)).verdict("no offer is passed"), "");
-    is_caught(taking((10, 1, 100)).verdict("holds are kept"), "from under");
+    is_caught(taking((20, 1, 100)).verdict("no offer is passed"), "and passed");
+    is_caught(taking((10, 1, 100)).verdict("turns are kept"), "from under");
     is_caught(taking((30, 1, 101)).verdict("no offer is passed"), "and passed");
     let ending = |order| {
         let story = editing(|story| {
             let ticket = story.enter(Sell, end(order));
             story.make(Move::Released(ticket));
         });
-        story.verdict("holds are kept")
+        story.verdict("turns are kept")
     };
     assert_eq!(ending(20), "");
     is_caught(ending(10), "from under");
@@ -221,9 +220,9 @@ fn an_order_that_does_not_wait_for_a_sweeps_lots_is_caught() {
         story.buy(50, 1, price, taken);
         story.verdict("sweeps hide nothing")
     };
-    assert_eq!([buying(2250, 101, &[(30, 1, 101)]), buying(1, 99, &[])], [""; 2]);
-    is_caught(buying(2249, 101, &[(30, 1, 101)]), "did not wait");
-    is_caught(buying(1, 100, &[]), "did not wait");
+    assert_eq!([buying(2250, 101, &[]), buying(1, 99, &[])], [""; 2]);
+    is_caught(buying(2250, 101, &[(30, 1, 101)]), "went past the tied");
+    is_caught(buying(2249, 101, &[]), "did not wait");
 }
 
 #[test]
@@ -242,49 +241,57 @@ fn a_sweep_that_waits_behind_an_older_one_or_too_long_is_caught() {
 }
 
 #[test]
-fn an_order_that_goes_far_past_tied_or_held_lots_is_caught() {
-    let past_a_tie = |order, taken: &[Taken]| {
-        let mut story = tied();
-        story.buy(50, 2, 101, &[(30, 2, 101)]);
-        [(60, 105), (70, 106)].into_iter().for_each(|(order, price)| story.ask(order, 1, price));
+fn an_order_that_trades_or_rests_past_tied_lots_is_caught_and_so_is_a_sweep_that_pays_more() {
+    let past_a_tie = |then: fn(&mut Story), check| {
+        let mut story = three_asks(0);
+        let ticket = story.enter(Sell, sweep(40, 2, 100, 5));
+        story.tie(ticket, &[(10, 2, 100)]);
         story.after(2250);
-        story.run(order, taken);
-        story.verdict("sweeps hide nothing").contains("far past")
+        then(&mut story);
+        story.verdict(check)
     };
-    let near = [(60, 1, 105)];
-    assert!(!past_a_tie(placing(80, Buy, 2, 105, Gtc), &near));
-    assert!(past_a_tie(placing(80, Buy, 2, 106, Ioc), &[(60, 1, 105), (70, 1, 106)]));
-    assert!(past_a_tie(placing(80, Buy, 2, 106, Gtc), &near));
-    let past_a_hold = |price| {
-        let story = editing(|story| {
-            story.ask(60, 1, price);
-            story.buy(50, 5, price, &[(20, 2, 100), (30, 2, 101), (60, 1, price)]);
-        });
-        story.verdict("holds are kept")
+    fn sweeping(story: &mut Story, taken: &[Taken]) {
+        let ticket = story.enter(Sell, sweep(50, taken.iter().map(|it| it.1).sum(), 101, 6));
+        story.tie(ticket, taken);
+    }
+    let hiding = |then| past_a_tie(then, "sweeps hide nothing");
+    assert_eq!(hiding(|story| sweeping(story, &[(20, 2, 100)])), "");
+    is_caught(hiding(|story| sweeping(story, &[(20, 2, 100), (30, 1, 101)])), "went past");
+    is_caught(hiding(|story| _ = story.buy(50, 1, 100, &[(20, 1, 100)])), "went past");
+    let rests = |story: &mut Story| {
+        story.run(placing(50, Buy, 1, 100, Gtc), &[]);
+        story.run(placing(60, Sell, 1, 100, Ioc), &[(50, 1, 100)]);
     };
-    assert!(!past_a_hold(105).contains("from under"));
-    is_caught(past_a_hold(106), "from under");
+    is_caught(past_a_tie(rests, "picks are on offer"), "not on offer");
 }
 
 #[test]
-fn an_order_that_does_without_held_lots_or_waits_for_ones_no_better_is_caught() {
-    let buying = |lots, price, taken: &[Taken]| {
-        editing(|story| _ = story.buy(50, lots, price, taken)).verdict("holds are kept")
-    };
-    assert_eq!([buying(2, 101, &[(20, 2, 100)]), buying(1, 99, &[])], [""; 2]);
-    is_caught(buying(3, 101, &[(20, 2, 100), (30, 1, 101)]), "did not wait");
-    is_caught(buying(3, 100, &[(20, 2, 100)]), "did not wait");
-    let waiting = |lots| {
+fn an_order_that_waits_for_an_edit_though_it_crosses_nothing_is_caught() {
+    let waiting = |price| {
         let story = editing(|story| {
-            let ticket = story.enter(Buy, place(placing(50, Buy, lots, 101, Ioc)));
+            let ticket = story.enter(Buy, place(placing(50, Buy, 1, price, Gtc)));
             story.make(Move::Waits { ticket, holds: true });
-            story.after(10);
+            (0..2).for_each(|_| story.after(10));
             story.make(Move::Released(ticket));
         });
         story.verdict("waits have causes")
     };
-    assert_eq!(waiting(3), "");
-    is_caught(waiting(2), "for nothing");
+    assert_eq!(waiting(100), "");
+    is_caught(waiting(99), "for nothing");
+}
+
+#[test]
+fn an_order_that_takes_an_offer_whose_end_had_joined_the_line_is_caught() {
+    let sold_after = |ms| {
+        let mut story = Story::new(50);
+        story.run(placing(10, Buy, 1, 100, Gtc), &[]);
+        story.enter(Buy, end(10));
+        story.after(ms);
+        story.run(placing(20, Sell, 1, 100, Ioc), &[(10, 1, 100)]);
+        story.verdict("turns are kept")
+    };
+    assert_eq!(sold_after(49), "");
+    is_caught(sold_after(50), "from under");
 }
 
 #[test]
@@ -353,60 +360,38 @@ fn an_earlier_cross_of_two_other_orders_is_not_passed() {
 }
 
 #[test]
-fn a_self_trade_that_ends_an_offer_or_hides_it_within_the_delay_is_caught() {
-    let passed = || {
-        let mut story = three_asks(50);
-        story.buy(11, 1, 100, &[(20, 1, 100)]);
-        let ticket = story.enter(Sell, Entry::Restore { market: 0, side: Sell, offer: id(10) });
-        story.asks_question();
-        story.answers(Vec::new());
-        story.enter(Buy, Entry::Displace { market: 0, side: Sell, offer: id(10) });
-        story.hears();
-        (story, ticket)
+fn an_order_that_goes_past_its_owners_offer_or_ends_it_is_caught() {
+    let verdict = |own: &[Taken], next: Taken, check| {
+        let mut story = three_asks(0);
+        story.run(placing(21, Buy, 3, 101, Gtc), own);
+        story.buy(50, 1, 101, &[next]);
+        story.verdict(check)
     };
-    let ended_after = |ms| {
-        let (mut story, ticket) = passed();
-        story.after(ms);
-        story.make(Move::Released(ticket));
-        story.verdict("ends wait their turn")
-    };
-    assert_eq!(ended_after(50), "");
-    is_caught(ended_after(49), "after only 49 ms");
-    let mut story = passed().0;
-    story.buy(50, 1, 100, &[(20, 1, 100)]);
-    is_caught(story.verdict("no offer is passed"), "and passed");
+    for check in ["no offer is passed", "no needless shortfall"] {
+        assert_eq!(verdict(&[(10, 2, 100)], (20, 1, 100), check), "");
+    }
+    is_caught(
+        verdict(&[(10, 2, 100), (30, 1, 101)], (20, 1, 100), "no offer is passed"),
+        "and passed",
+    );
+    is_caught(verdict(&[(10, 2, 100)], (30, 1, 101), "no offer is passed"), "and passed");
 }
 
 #[test]
-fn an_offer_that_a_self_trade_passed_is_owed_until_the_senders_late_word_and_no_longer() {
-    // The sender is silent, so the fence lapses and ask 10 comes back.
-    let back = || {
+fn a_post_only_edit_that_would_take_leaves_its_old_offer() {
+    let verdict = |price, taken: Taken| {
         let mut story = three_asks(0);
-        story.buy(11, 1, 100, &[(20, 1, 100)]);
-        let ticket = story.enter(Sell, Entry::Restore { market: 0, side: Sell, offer: id(10) });
-        story.after(2000);
+        story.run(placing(40, Buy, 1, 90, Gtc), &[]);
+        let order = placing(41, Buy, 1, price, PostOnly);
+        let edit = Entry::Replace { old: id(40), order, counts_picks: true, most_picked: 1 };
+        let ticket = story.enter(Buy, edit);
         story.make(Move::Released(ticket));
-        story
+        story.run(placing(50, Sell, 1, 90, Ioc), &[taken]);
+        story.verdict("picks are on offer")
     };
-    let displacing = |mut story: Story, offer| {
-        let ticket = story.enter(Buy, Entry::Displace { market: 0, side: Sell, offer: id(offer) });
-        story.make(Move::Released(ticket));
-        story
-    };
-    let verdict = |mut story: Story, taken: Taken, check| {
-        story.buy(50, 3, 100, &[taken]);
-        story.verdict(check)
-    };
-    for (check, words) in [("no offer is passed", "and passed"), ("no needless shortfall", "short")]
-    {
-        assert_eq!(verdict(displacing(back(), 10), (20, 1, 100), check), "");
-        is_caught(verdict(back(), (20, 1, 100), check), words);
-        // The word ends no other offer, and none that its owner never passed.
-        is_caught(verdict(displacing(back(), 30), (20, 1, 100), check), words);
-        is_caught(verdict(displacing(three_asks(0), 10), (20, 2, 100), check), words);
-    }
-    assert_eq!(verdict(back(), (10, 2, 100), "picks are on offer"), "");
-    is_caught(verdict(displacing(back(), 10), (10, 2, 100), "picks are on offer"), "not on offer");
+    assert_eq!([verdict(100, (40, 1, 90)), verdict(99, (41, 1, 99))], [""; 2]);
+    is_caught(verdict(100, (41, 1, 100)), "not on offer");
+    is_caught(verdict(99, (40, 1, 90)), "not on offer");
 }
 
 #[test]
@@ -449,25 +434,4 @@ fn an_edit_is_not_in_the_book_if_that_was_down_with_picks_of_its_old_offer_open(
     assert_eq!(verdict(true, (20, 1, 100), "no offer is passed"), "");
     is_caught(verdict(false, (20, 1, 100), "no offer is passed"), "and passed");
     is_caught(verdict(true, (11, 1, 99), "picks are on offer"), "not on offer");
-}
-
-#[test]
-fn an_edit_of_an_outage_holds_an_offer_of_its_turn_and_no_better_one_that_came_later() {
-    let healed = |holds| {
-        let mut story = Story::new(0);
-        story.ask(10, 1, 110);
-        story.make(Move::Down(Reason::GroupUnreachable));
-        let order = placing(11, Sell, 1, 100, Gtc);
-        let edit = Entry::Replace { old: id(10), order, counts_picks: true, most_picked: 1 };
-        let ticket = story.enter(Sell, edit);
-        story.make(Move::Waits { ticket, holds });
-        for (order, side, price) in [(20, Buy, 100), (30, Sell, 100), (40, Buy, 101)] {
-            story.run(Placing { date: order.into(), ..placing(order, side, 1, price, Gtc) }, &[]);
-        }
-        story.make(Move::Up);
-        story.bind(40, &[(30, 1, 100)]);
-        story.verdict("no offer is passed")
-    };
-    assert_eq!(healed(true), "");
-    is_caught(healed(false), "ahead of");
 }

@@ -98,7 +98,7 @@ fn trades_have_ids_and_fees_that_add_up_to_the_balances() {
 }
 
 #[test]
-fn an_answer_tells_what_an_order_replaced_and_cancelled_and_a_stop_holds() {
+fn an_answer_tells_what_an_order_replaced_or_met_and_a_stop_holds() {
     let api = Api::start();
     let old = api.act(0, order("sell", "1", "60000", json!({})));
     api.act(1, order("buy", "0.4", "60000", json!({})));
@@ -114,10 +114,7 @@ fn an_answer_tells_what_an_order_replaced_and_cancelled_and_a_stop_holds() {
         .act(0, order("sell", "1", "60200", json!({ "replaces": new["id"], "full_size": true })));
     assert_eq!(whole["result"]["resting"], "1.000");
     let crossed = api.act(0, order("buy", "1", "60200", json!({ "tif": "ioc" })))["result"].take();
-    assert_eq!(
-        [&crossed["status"], &crossed["own_offers_cancelled"][0]],
-        [&json!("unfilled"), &whole["id"]]
-    );
+    assert_eq!([&crossed["status"], &crossed["reason"]], ["refused", "self_trade"]);
 
     let draft = |action| json!({ "owner": account(0), "asset": "BTC", "actions": [action] });
     let held = api.sign(0, draft(order("sell", "1", "61000", json!({}))));

@@ -275,7 +275,7 @@ async fn a_stop_that_must_look_its_market_up_spares_a_later_order() {
 }
 
 #[test]
-fn a_key_ends_only_offers_that_it_signed() {
+fn a_keys_order_ends_no_offer_even_if_it_signed_that() {
     let mut network = Network::found(17831);
     network.start_all();
     let [seller, buyer] = network.accounts();
@@ -296,7 +296,7 @@ fn a_key_ends_only_offers_that_it_signed() {
     network.ok("cancel-all --key seller");
     network.ok(&format!("buy BTC/EUR 1 20 --key buyer --account {seller}"));
     network.ok(&sale);
-    assert_eq!(sides(), ["sell"]);
+    assert_eq!(sides(), ["buy"]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::accounts::{AccountNo, Accounts};
 use crate::actions::Verdict;
 use crate::context::Context;
 use harbourline_types::{
-    Account, Action, Atoms, Fee, Grant, Height, KeyMark, Millis, PublicKey, Reason, Request, Rights,
+    Account, Action, Atoms, Fee, Grant, Height, Millis, PublicKey, Reason, Request, Rights,
 };
 use serde::{Deserialize, Serialize};
 
@@ -146,12 +146,6 @@ impl Accounts {
         };
         let key = settings.trading_key(&signer).filter(holds).ok_or(Reason::NotAuthorised)?;
         key.check(cx, &settings.spending, action)
-    }
-
-    /// The granted keys that may cancel the orders of `owner`.
-    pub fn cancelling_keys(&self, owner: &Account) -> impl Iterator<Item = KeyMark> {
-        let keys = self.settings_of(owner).into_iter().flat_map(|it| &it.keys);
-        keys.filter(|it| it.rights.trade).map(|it| KeyMark::of(&it.key))
     }
 
     /// Takes a transfer that has been made off the daily limit of its `signer`, if that has one.

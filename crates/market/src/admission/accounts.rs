@@ -8,7 +8,7 @@ use crate::accounts::stops::Signing;
 use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use harbourline_types::{
-    Account, Action, Atoms, KeyMark, Memo, Output, Party, PublicKey, Reason, Record, Rights, limits,
+    Account, Action, Atoms, Memo, Output, Party, PublicKey, Reason, Record, Rights, limits,
 };
 
 impl Exchange {
@@ -47,9 +47,6 @@ impl Exchange {
         let action = self.accounts.add_key(&self.cx, account, (key, rights), news, signed);
         self.acknowledge(party, 0, out);
         self.accounts.note(party, action, is_new, out);
-        if is_new && !is_added {
-            self.unmark_offers(account, KeyMark::of(key), out);
-        }
         Ok(())
     }
 
@@ -92,11 +89,7 @@ impl Exchange {
             false
         } else {
             let account = self.enter_for_setting(party, false, out)?;
-            let was_granted = self.accounts.remove_key(&self.cx, account, key, signed, out)?;
-            if was_granted {
-                self.unmark_offers(account, KeyMark::of(key), out);
-            }
-            was_granted
+            self.accounts.remove_key(&self.cx, account, key, signed, out)?
         };
         self.acknowledge(party, was_granted.into(), out);
         self.accounts.note(party, Action::RevokeKey { key: *key }, was_granted, out);

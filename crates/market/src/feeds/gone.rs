@@ -40,11 +40,6 @@ impl Feeds {
         }
     }
 
-    /// The same where any take may have, since a book does not say which order ended an own offer (D8).
-    pub fn note_displaced(&mut self, offer: Key) {
-        self.named.latest.insert(offer, Millis::MAX);
-    }
-
     /// Adds an offer that has just been removed to this commit's list.
     pub fn list_gone(&mut self, cx: &Context, offer: &Offer) {
         let latest = self.named.latest.remove(&offer.key);

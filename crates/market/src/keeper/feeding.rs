@@ -24,11 +24,8 @@ impl Context {
                 Entry::Place { order, .. } => is_bid(order),
                 Entry::End { order, .. } | Entry::Reduce { order, .. } => order.group == sender,
                 Entry::Replace(edit) => edit.old.group == sender && is_bid(&edit.order),
-                Entry::Stop(_) | Entry::Revoked { .. } => true,
-                Entry::Displace { side, offer, .. } => {
-                    offer.group == self.market(entry.market()).paying_group(*side)
-                }
-                Entry::Sweep(_) | Entry::Restore { .. } => false,
+                Entry::Stop(_) => true,
+                _ => false,
             }
     }
 }
@@ -192,9 +189,7 @@ impl Exchange {
                 let (book, wait) =
                     (BookId { sender, market: entry.market() }, self.wait_of(ticket, &entry));
                 self.keeper.fills.begin_arrival((sender, ticket), &entry);
-                let called = self.keeper.call(book, None);
-                called.set_delayed(self.cx.genesis.cancel_wait(book.market).delay > 1);
-                called.enter(ticket, &entry, wait, now);
+                self.keeper.call(book, None).enter(ticket, &entry, wait, now);
                 self.keeper.kept(book).moves.push(Move::Entered(ticket, entry));
             }
             Queued::Heard(question) => {
@@ -214,7 +209,7 @@ impl Exchange {
         }
     }
 
-    /// What an entry must wait for, if it is an end (D10) or a sweep that meets an own offer (D8). A delay of 1 ms adds nothing.
+    /// What an entry must wait for, if it is an end (D10). A delay of 1 ms adds nothing.
     ///
     /// No market can turn the fence off. A member here reads a bid before it is ordered here, and would
     /// cancel first.

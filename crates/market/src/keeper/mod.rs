@@ -14,12 +14,11 @@ mod telling;
 
 use crate::bounds::CLAIM_WORK_PER_COMMIT;
 use crate::exchange::Exchange;
-use crate::trading::errands::Purpose;
 use filling::Fills;
 use harbourline_book::Event;
-use harbourline_types::book::{Entry, Move, Reply, Ruling};
+use harbourline_types::book::{Move, Reply};
 use harbourline_types::{
-    ActionId, GroupId, Limit, MarketId, Match, Millis, Output, Query, Reading, Record, Side,
+    GroupId, Limit, MarketId, Match, Millis, Output, Query, Reading, Record, Side,
 };
 use partner::{Kept, Partner};
 use serde::{Deserialize, Serialize};
@@ -142,18 +141,20 @@ impl Exchange {
     fn take_book_event(&mut self, book: BookId, event: Event, out: &mut Output) {
         match event {
             Event::Released(ticket) => self.keeper.kept(book).moves.push(Move::Released(ticket)),
-            Event::Waits { ticket, order, is_new, holds } => {
+            Event::Waits { ticket, order, is_new, has_turn: holds } => {
                 self.keeper.kept(book).moves.push(Move::Waits { ticket, holds });
                 if is_new {
                     self.allow_claim_to_wait(&order, out)
                 }
             }
             Event::Swept(ticket, outcome) => {
-                if let harbourline_book::Swept::Picked(picks, own_offers) = outcome.clone() {
+                if let harbourline_book::Swept::Picked(picks) = outcome.clone() {
+                    let own_offers = Vec::new();
                     self.keeper.kept(book).moves.push(Move::Swept { picks, own_offers });
                 }
                 self.take_sweep_outcome(ticket.number, outcome, out)
             }
+            Event::Barred(ticket) => self.keeper.kept(book).moves.push(Move::Barred(ticket)),
             Event::Uncrosses => self.keeper.kept(book).moves.push(Move::Uncrosses),
             Event::Hinders(ticket) => self.note_hindrance(ticket.number),
             Event::Picked(picks) => {
@@ -163,9 +164,6 @@ impl Exchange {
             Event::Ruled(side, order, ruling) => {
                 let ruling = self.refine_ruling(book, &order, ruling, out);
                 self.refuse_unused_claim(&order, ruling, out);
-                if ruling == Ruling::Aside {
-                    self.restore_later(book, side, order, out);
-                }
                 match side {
                     Side::Sell => self.take_ruling(self.cx.group, order, ruling, out),
                     Side::Buy => {
@@ -184,15 +182,6 @@ impl Exchange {
                     Side::Buy => self.keeper.partner(book.sender).reply(Reply::Done(ticket.number)),
                 }
             }
-        }
-    }
-
-    /// An offer that is aside comes back behind a fence, unless the sender ends it first (D8).
-    fn restore_later(&mut self, book: BookId, side: Side, offer: ActionId, out: &mut Output) {
-        let entry = Entry::Restore { market: book.market, side, offer };
-        match self.offers.slot_of(&offer).map(|slot| self.offers[slot].owner) {
-            Some(owner) => _ = self.submit_for(entry, (owner, Purpose::Aside), out),
-            None => _ = self.keep_entry(entry),
         }
     }
 

@@ -108,7 +108,7 @@ impl Exchange {
         let (fill, market) = (part.fill, part.book.market);
         let Some(open) = self.sweeps.attempts.get(&fill).map(|it| it.open.clone()) else { return };
         let wanted = match &outcome {
-            Outcome::Picked(picks, _) => picks.iter().map(|(_, pick)| pick.maker).collect(),
+            Outcome::Picked(picks) => picks.iter().map(|(_, pick)| pick.maker).collect(),
             Outcome::Waits(wanted) | Outcome::Dies(wanted) => wanted.clone(),
             Outcome::Refused(reason) => return self.fail_part(number, *reason, out),
         };
@@ -119,10 +119,11 @@ impl Exchange {
         }
         let cedes = self.sweeps.rivals.precedence.cedes(&self.cx, (&open, market), &wanted);
         match outcome {
-            Outcome::Picked(picks, own_offers) if !cedes => {
+            Outcome::Picked(picks) if !cedes => {
                 part.picked = wanted;
                 let (sender, side) = (part.book.sender, part.side);
-                let swept = Swept { fill, party: open.legs[0].claimant, picks, own_offers };
+                let swept =
+                    Swept { fill, party: open.legs[0].claimant, picks, own_offers: Vec::new() };
                 match side {
                     Side::Buy => self.take_swept((Side::Sell, sender), swept, out),
                     Side::Sell => self.keeper.partner(sender).reply(Reply::Swept(Box::new(swept))),

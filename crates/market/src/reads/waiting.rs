@@ -112,9 +112,7 @@ impl Exchange {
             if !can_answer {
                 self.cx.waits.wake_by(self.cx.now);
             }
-            let is_held = awaited.is_some()
-                || !can_answer
-                || self.awaits_self_trades(&read.query, arrival.height);
+            let is_held = awaited.is_some() || !can_answer;
             let is_early = !is_held && self.lists_arrivals(&read.query, arrival.height);
             allowance.spend(seat, if is_early { work } else { 0 }, 0);
             let waits = is_held || is_early;
@@ -162,18 +160,6 @@ impl Exchange {
                 && !self.in_doubt(&offer.key.id(self.cx.group))
                 || is_of_one && self.trading.edits.reductions_of(offer.key, height) > 0
         })
-    }
-
-    /// Whether the answer would show offers that an order's answer may have listed as cancelled (O6).
-    fn awaits_self_trades(&self, query: &Query, height: Height) -> bool {
-        let owner_of = |subject| match subject {
-            Subject::Balance(owner) | Subject::Orders(owner) => self.accounts.find(&owner),
-            Subject::Order(order) => self.offers.slot_of(&order).map(|it| self.offers[it].owner),
-            _ => None,
-        };
-        let errands = &self.trading.errands;
-        errands.has_any_aside()
-            && subjects(query).filter_map(owner_of).any(|it| errands.has_aside(it, height))
     }
 
     fn work_of_read(&self, query: &Query) -> usize {

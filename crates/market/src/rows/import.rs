@@ -108,10 +108,7 @@ impl Exchange {
                 self.trading.owed_ends.extend(message.passed_offers());
                 engine.carry_message(to, *message, self.cx.now)
             }
-            Row::Passed(offer) => {
-                self.sweeps.passed.push(offer);
-                self.trading.owed_ends.push(offer)
-            }
+            Row::Passed(offer) => self.trading.owed_ends.push(offer),
             Row::Fill(fill) => engine.carry_fill(*fill),
             Row::Protocol(row) => engine.carry_row(*row)?,
             Row::Taker(row) => self.import_taker(*row)?,

@@ -219,7 +219,7 @@ pub enum Row {
     Heeded(Holder, Millis),
     /// The lots that others have taken of an order that has no answer yet (D9).
     Made(ActionId, Lots),
-    /// An offer that is to end, since a sweep of its owner's has passed it and settled (D8).
+    /// From format 7: an offer that is to end, since a sweep of its owner's had passed it and settled (D25).
     Passed(ActionId),
 }
 

@@ -60,20 +60,15 @@ impl Exchange {
         }
         for (fill, hold) in self.trading.holds.iter() {
             let carried = self.trading.carried.get(&fill).cloned().unwrap_or_default();
-            let passed = self.sweeps.attempts.get(&fill).map_or(&[][..], |it| &it.passed);
             rows.push(Row::Hold(Box::new(HoldRow {
                 fill,
                 open: hold.open.clone(),
                 reserved: hold.reserved.iter().map(|held| (id(held.slot), held.lots)).collect(),
-                own: [&carried.giving_way, passed].concat(),
+                own: carried.giving_way,
                 noted: self.sweeps.noted(fill).cloned().unwrap_or(carried.noted),
             })));
             rows.extend(hold.arrival.map(|slot| Row::TakesIn(fill, id(slot))));
         }
-        let passed = self.sweeps.passed.iter();
-        rows.extend(
-            passed.filter(|own| self.offers.slot_of(own).is_some()).map(|own| Row::Passed(*own)),
-        );
         rows
     }
 

@@ -51,8 +51,11 @@ impl Exchange {
             if let Effect::Offers(_) = entry.effect {
                 link.last_unruled = link.last_unruled.max(Some(number));
             }
-            if let Effect::Replaces { new: left, .. } = entry.effect {
-                link.push(Entry::End { market: entry.market, order: left.id(self.cx.group) }, None);
+            // Its book may yet place the new order, or refuse that and keep the old one.
+            if let Effect::Replaces { old, new } = entry.effect {
+                for order in [old, new].map(|left| left.id(self.cx.group)) {
+                    link.push(Entry::End { market: entry.market, order }, None);
+                }
             }
             self.finish_alone((keeper, number), entry.effect, out);
             self.follow_through(out);

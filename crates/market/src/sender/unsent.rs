@@ -189,24 +189,19 @@ impl Exchange {
         self.follow_through(out);
     }
 
-    /// An offer must not follow the stop that is to end it, nor keep a mark that its key has lost (D8).
+    /// An offer must not follow the stop that is to end it.
     fn enter_late(&mut self, keeper: GroupId, slot: Slot) {
         let offer = &self.offers[slot];
         let is_stopped = self.purges.of(offer.owner).iter().any(|purge| purge.covers_offer(offer));
         if is_stopped || !offer.is_live(self.cx.now) {
             return;
         }
-        let order = self.placing(slot);
-        let (market, owner, key) = (order.limit.market, order.party.owner, order.signer);
-        let revoked =
-            (!self.may_cancel(&owner, key)).then_some(Entry::Revoked { market, owner, key });
-        for entry in [Entry::Place { order, claim: None }].into_iter().chain(revoked) {
-            if keeper == self.cx.group {
-                self.keep_entry(entry);
-            } else {
-                let link = self.sender.link(keeper);
-                link.last_unruled = Some(link.push(entry, None));
-            }
+        let entry = Entry::Place { order: self.placing(slot), claim: None };
+        if keeper == self.cx.group {
+            self.keep_entry(entry);
+        } else {
+            let link = self.sender.link(keeper);
+            link.last_unruled = Some(link.push(entry, None));
         }
     }
 }

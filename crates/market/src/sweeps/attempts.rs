@@ -18,18 +18,11 @@ pub struct Attempt {
     pub is_asked: bool,
     /// In the home, what the other groups have said of it.
     pub noted: Note,
-    /// Its owner's offers here that it has passed. Their books end them if it settles (D8).
-    pub passed: Vec<ActionId>,
 }
 
 impl Exchange {
     pub(crate) fn enter_attempt(&mut self, fill: FillId, open: &Arc<Open>) -> &mut Attempt {
-        let new = || Attempt {
-            open: open.clone(),
-            is_asked: false,
-            noted: Note::default(),
-            passed: Vec::new(),
-        };
+        let new = || Attempt { open: open.clone(), is_asked: false, noted: Note::default() };
         self.sweeps.attempts.entry(fill).or_insert_with(new)
     }
 
@@ -120,25 +113,11 @@ impl Exchange {
     }
 
     pub(crate) fn settle_sweep(&mut self, with: GroupId, filled: Filled, out: &mut Output) {
-        let passed = self.take_passed(filled.terms.fill, with);
-        if !passed.is_empty() {
-            self.sweeps.passed.retain(|own| self.offers.slot_of(own).is_some());
-            self.sweeps.passed.extend(passed);
-        }
         self.end_sweeping(filled.terms.fill, with, Ok(()));
         if !filled.terms.trades.is_empty() {
             self.credit_sweep(&filled, out);
         }
         self.settle_fill(with, filled, out);
-    }
-
-    fn take_passed(&mut self, fill: FillId, with: GroupId) -> Vec<ActionId> {
-        let Some(attempt) = self.sweeps.attempts.get_mut(&fill) else { return Vec::new() };
-        let is_shared = |own: &mut ActionId| {
-            let slot = self.offers.slot_of(own);
-            slot.is_some_and(|slot| self.cx.half(self.offers[slot].market).1 == with)
-        };
-        attempt.passed.extract_if(.., is_shared).collect()
     }
 
     pub(crate) fn release_sweep(
@@ -153,7 +132,6 @@ impl Exchange {
         if self.drop_batch(fill, with) || is_wide && self.trading.holds.get(fill).is_some() {
             out.push(Record::PairAborted { fill, with });
         }
-        self.take_passed(fill, with);
         self.unreserve_orders(fill, with);
         self.end_sweeping(fill, with, Err(reason));
     }

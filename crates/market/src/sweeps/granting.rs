@@ -8,7 +8,7 @@ use crate::exchange::Exchange;
 use crate::offers::Slot;
 use crate::trading::holds::Reserved;
 use harbourline_types::book::{Pick, Swept};
-use harbourline_types::limits::{MAX_OWN_OFFERS, MAX_TRADES};
+use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{
     ActionId, ClaimResult, FillId, GroupId, Leg, Lots, Millis, Note, Open, Output, Reason, Record,
     Side, TimeInForce, Trade,
@@ -29,7 +29,6 @@ struct Batch {
     lapses_at: Millis,
     trades: Vec<Trade>,
     reserved: Vec<Reserved>,
-    own_offers: Vec<ActionId>,
     /// Why those legs will get no grant, if that was known before the Open came.
     failure: Option<Reason>,
 }
@@ -121,11 +120,7 @@ impl Exchange {
             self.list_claim(fill, slot, ClaimResult::Reserved(lots), out);
             self.batch(fill, with).reserved.push(Reserved { slot, lots });
         }
-        let batch = self.batch(fill, with);
-        batch.trades.extend(trades);
-        batch
-            .own_offers
-            .extend(swept.own_offers.iter().take(MAX_OWN_OFFERS - batch.own_offers.len()));
+        self.batch(fill, with).trades.extend(trades);
         self.grant_if_whole(fill, out);
     }
 
@@ -217,18 +212,15 @@ impl Exchange {
         } else if let Err(reason) = self.check_trades(&open, &trades) {
             return self.refuse_sweep(fill, &open, reason, out);
         }
-        let mut note = self.sizes_named(&open);
+        let note = self.sizes_named(&open);
         for with in payers {
             let batch = self.sweeps.batches.remove(fill, with).unwrap_or_default();
-            note.own_offers
-                .extend(batch.own_offers.iter().take(MAX_OWN_OFFERS - note.own_offers.len()));
             batch
                 .reserved
                 .into_iter()
                 .for_each(|reserved| self.hold_reserved((fill, &open), reserved));
         }
         self.feeds.note_named(&self.cx, &open, &trades);
-        self.enter_attempt(fill, &open).passed.clone_from(&note.own_offers);
         self.send_sweep_note(fill, note, out);
         self.cx.grant(fill, trades, out);
     }

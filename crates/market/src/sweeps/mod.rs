@@ -19,7 +19,7 @@ pub use staked::{Staked, Sweep};
 
 use attempts::Attempt;
 use granting::Batches;
-use harbourline_types::{ActionId, FillId, Millis, Note};
+use harbourline_types::{FillId, Millis, Note};
 use rivals::Rivals;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -34,8 +34,6 @@ pub struct Sweeps {
     /// From when this group opens one, funds it or is asked for its grant, until it has ended.
     pub attempts: BTreeMap<FillId, Attempt>,
     pub batches: Batches,
-    /// The own offers of those that have settled, while their books may have yet to say that they end.
-    pub passed: Vec<ActionId>,
 }
 
 impl Sweeps {

@@ -9,7 +9,8 @@ use crate::tables::Lookup;
 use crate::trading::effects::SideEffects;
 use crate::trading::rulings::cause_of;
 use harbourline_types::{
-    ActionId, Closed, Completed, Lots, Output, Party, Reason, Record, RecordRef, TimeInForce, Trade,
+    ActionId, Closed, Completed, Lots, Millis, Output, Party, Reason, Record, RecordRef,
+    TimeInForce, Trade,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ use serde::{Deserialize, Serialize};
 pub struct Arrival {
     /// The offer of a take.
     pub named: Option<ActionId>,
+    /// The expiry of an order that never rests, which only its book heeds (D14).
+    pub expires_at: Option<Millis>,
     /// Whether it has taken all that it will on arrival.
     pub is_ruled: bool,
     /// The open fills in which it takes.
@@ -45,8 +48,13 @@ impl Arrival {
 pub struct Arrivals(Lookup<Slot, Box<Arrival>>);
 
 impl Arrivals {
-    pub(super) fn begin(&mut self, slot: Slot, named: Option<ActionId>) {
-        let new = Arrival { named, ..Arrival::default() };
+    pub(super) fn begin(
+        &mut self,
+        slot: Slot,
+        named: Option<ActionId>,
+        expires_at: Option<Millis>,
+    ) {
+        let new = Arrival { named, expires_at, ..Arrival::default() };
         assert!(self.0.insert(slot, new.into()).is_none(), "an order arrives once");
     }
 

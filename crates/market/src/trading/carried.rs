@@ -1,4 +1,4 @@
-//! The fills that an upgrade has carried over (D25). An order of format 6, or a sweep, may have passed its
+//! The fills that an upgrade has carried over (D25). An order of format 6, or a sweep of format 7, may have passed its
 //! owner's offers. Those *give way*: they end if it settles, and its answer lists them (O6, O10).
 
 use crate::exchange::Exchange;

@@ -27,8 +27,6 @@ pub enum Purpose {
     Close { order: Key, cause: CloseCause },
     /// One market's part of a cancel-all or a fired switch.
     Stop(MarketId),
-    /// The wait to hear whether an offer that is aside has ended (D8).
-    Aside,
 }
 
 impl Purpose {
@@ -36,7 +34,7 @@ impl Purpose {
     pub fn action(&self) -> Option<Key> {
         match self {
             Purpose::Cancel { id, .. } | Purpose::Reduce { id, .. } => Some(*id),
-            Purpose::Replace(_) | Purpose::Close { .. } | Purpose::Stop(_) | Purpose::Aside => None,
+            Purpose::Replace(_) | Purpose::Close { .. } | Purpose::Stop(_) => None,
         }
     }
 }
@@ -53,8 +51,6 @@ pub struct Errand {
 pub struct Errands {
     open: Lookup<EntryId, Errand>,
     by_owner: Ages,
-    /// Those of them that are for offers which are aside.
-    aside: Ages,
 }
 
 /// How many errands each owner has from each commit.
@@ -91,33 +87,18 @@ impl Errands {
 
     fn put(&mut self, entry: EntryId, errand: Errand) {
         self.by_owner.add(&errand);
-        if matches!(errand.purpose, Purpose::Aside) {
-            self.aside.add(&errand);
-        }
         assert!(self.open.insert(entry, errand).is_none(), "an entry's number is its own");
     }
 
     pub(super) fn take(&mut self, entry: EntryId) -> Option<Errand> {
         let errand = self.open.remove(&entry)?;
         self.by_owner.remove(&errand);
-        if matches!(errand.purpose, Purpose::Aside) {
-            self.aside.remove(&errand);
-        }
         Some(errand)
     }
 
     /// Whether an end of `owner` from `height` or before is still to be done, and may free funds (S1).
     pub fn has_any(&self, owner: AccountNo, height: Height) -> bool {
         self.by_owner.has_since(owner, height)
-    }
-
-    pub fn has_any_aside(&self) -> bool {
-        !self.aside.0.is_empty()
-    }
-
-    /// Whether an answer may list an offer of `owner` as ended that was set aside at `height` or before (S2).
-    pub fn has_aside(&self, owner: AccountNo, height: Height) -> bool {
-        self.aside.has_since(owner, height)
     }
 
     pub fn actions(&self) -> impl Iterator<Item = Key> {
@@ -168,8 +149,7 @@ impl Exchange {
             Purpose::Cancel { .. }
             | Purpose::Reduce { .. }
             | Purpose::Close { .. }
-            | Purpose::Stop(_)
-            | Purpose::Aside => {}
+            | Purpose::Stop(_) => {}
         }
     }
 
@@ -218,7 +198,6 @@ impl Exchange {
                 .into_iter()
                 .for_each(|slot| self.close_order(slot, cause, out)),
             Purpose::Stop(market) => self.finish_stop((account, market), number, out),
-            Purpose::Aside => {}
         }
     }
 }

@@ -20,7 +20,6 @@ mod placing;
 mod races;
 mod reducing;
 mod replacing;
-mod revoking;
 mod rulings;
 mod sharing;
 mod succeeding;
@@ -45,7 +44,7 @@ use std::collections::BTreeMap;
 pub struct Trading {
     pub arrivals: Arrivals,
     pub carried: BTreeMap<FillId, Carried>,
-    /// The offers that are to end in the first commit after an upgrade, since their owners have passed them.
+    /// The offers that are to end in the first commit after an upgrade, since their owners' orders had passed them in format 7.
     pub owed_ends: Vec<ActionId>,
     pub early: Early,
     pub edits: Edits,

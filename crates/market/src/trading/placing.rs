@@ -129,7 +129,6 @@ impl Exchange {
             receipt: out.push(Record::Escrowed(receipt)).into(),
             escrowed_at: date,
             ahead_ms: (date - self.cx.now) as u32,
-            // O11: the expiry of an order that never rests bounds only its admission.
             expires_at: order.expires_at.filter(|_| rests).unwrap_or(NEVER),
             activity: None,
             serial: manner.serial,
@@ -146,7 +145,7 @@ impl Exchange {
             note_take(&self.cx, all, (&owner, &offer));
         }
         let slot = self.offers.insert(offer);
-        self.trading.arrivals.begin(slot, named);
+        self.trading.arrivals.begin(slot, named, order.expires_at.filter(|_| !rests));
         slot
     }
 
@@ -160,7 +159,8 @@ impl Exchange {
 
     /// What its book must know of an order.
     pub(crate) fn placing(&self, slot: Slot) -> Placing {
-        let offer = &self.offers[slot];
+        let (offer, arrival) = (&self.offers[slot], self.trading.arrivals.get(slot));
+        let expires_at = arrival.and_then(|it| it.expires_at).unwrap_or(offer.expires_at);
         Placing {
             party: self.party(slot),
             signer: offer.signer,
@@ -168,8 +168,8 @@ impl Exchange {
             limit: offer.limit(offer.remaining()),
             counted: offer.activity().counted + offer.activity().filled,
             tif: offer.flags.tif(),
-            expires_at: Some(offer.expires_at).filter(|time| *time != NEVER),
-            named: self.trading.arrivals.get(slot).and_then(|arrival| arrival.named),
+            expires_at: Some(expires_at).filter(|time| *time != NEVER),
+            named: arrival.and_then(|arrival| arrival.named),
             date: offer.escrowed_at,
         }
     }

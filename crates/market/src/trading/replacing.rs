@@ -193,7 +193,7 @@ fn placing(party: Party, (order, lots): (&Order, Lots), manner: Manner, date: Mi
         limit: Limit { lots, ..order.limit },
         counted: 0,
         tif: order.tif,
-        expires_at: order.expires_at.filter(|_| order.tif != TimeInForce::Ioc),
+        expires_at: order.expires_at,
         named: None,
         date,
     }

@@ -4,11 +4,9 @@
 //! or end an order in that keeper's markets, and so give escrow back to its owner (D20).
 
 use crate::exchange::Exchange;
-use crate::offers::{Offer, Slot};
-use crate::trading::effects::list_own_offers;
-use crate::trading::errands::Purpose;
-use harbourline_types::book::{Ending, Entry, Ruling};
-use harbourline_types::{ActionId, CloseCause, GroupId, Output, Reason, Side};
+use crate::offers::Slot;
+use harbourline_types::book::{Ending, Ruling};
+use harbourline_types::{ActionId, CloseCause, GroupId, Output, Reason};
 
 /// The causes for which a book ends an order by itself.
 const BOOKS_OWN: [CloseCause; 5] = [
@@ -43,36 +41,13 @@ impl Exchange {
                 self.lose_race(slot, offer, out)
             }
             Ruling::Rests | Ruling::Ended(Ending::Ran) => self.end_taking(slot, None, out),
-            Ruling::Sized { .. } => {}
-            Ruling::Passed(offer) => self.note_passed(slot, offer, out),
-            Ruling::Aside if keeper != self.cx.group => {
-                let Offer { market, side, owner, .. } = self.offers[slot];
-                let entry = Entry::Displace { market, side, offer: order };
-                self.submit_for(entry, (owner, Purpose::Aside), out);
-            }
-            Ruling::Aside => {}
+            Ruling::Sized { .. } | Ruling::Passed(_) | Ruling::Aside => {}
             Ruling::Ended(Ending::Entry(number)) => self.end_by_entry((keeper, number), slot, out),
             Ruling::Ended(Ending::Closed(cause)) if BOOKS_OWN.contains(&cause) => {
                 self.end_by_book(slot, cause.reason(), out)
             }
             Ruling::Ended(Ending::Closed(_)) => {}
             Ruling::Ended(Ending::Refused(reason)) => self.end_by_book(slot, reason, out),
-        }
-    }
-
-    /// Lists an offer of its owner's in an order's answer. A sender has that ask ended, unless it has told the
-    /// owner that the bid is over without it (D8, O10).
-    fn note_passed(&mut self, slot: Slot, offer: ActionId, out: &mut Output) {
-        let Offer { market, side, flags, .. } = self.offers[slot];
-        if offer.group != self.cx.half(market).1 {
-            return;
-        } else if let Some(arrival) = self.trading.arrivals.get_mut(slot) {
-            list_own_offers(&mut arrival.effects.own_offers, [offer].into_iter());
-        } else if flags.never_rests() {
-            return;
-        }
-        if side == Side::Buy {
-            self.submit(Entry::Displace { market, side: Side::Sell, offer }, out);
         }
     }
 
@@ -91,9 +66,6 @@ impl Exchange {
         {
             // This group ends it too, at a pace that stalls no commit (O11).
         } else if let Some(cause) = cause {
-            if is_own_doing {
-                self.feeds.note_displaced(self.offers[slot].key);
-            }
             self.close_order(slot, cause, out);
         } else {
             // No record could say why it closed, so it stays in escrow until its owner ends it.

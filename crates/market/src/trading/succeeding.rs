@@ -162,7 +162,9 @@ impl Exchange {
     pub(super) fn conclude_edit(&mut self, id: Key, old_row: Option<&Offer>, out: &mut Output) {
         let Some((party, edit)) = self.resume_edit(&id) else { return };
         let Some((old, vacated)) = self.replaced_by(&edit, old_row).zip(edit.vacated) else {
-            self.refuse(party, Reason::NothingToReplace, out);
+            // A post-only one that would take has left its old order as it was.
+            let reason = edit.refusal.map(|it| it.reason).filter(|it| *it == Reason::WouldTake);
+            self.refuse(party, reason.unwrap_or(Reason::NothingToReplace), out);
             return self.answer_watchers(&party.order, out);
         };
         let has_all_traded = old.filled >= vacated.old.filled + vacated.old.reserved

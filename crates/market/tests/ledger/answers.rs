@@ -1,4 +1,4 @@
-//! O3, O6 and O10: a refusal changes nothing, and an answer tells all that its action did.
+//! O3 and O10: a refusal changes nothing, and an answer tells all that its action did.
 
 use crate::script::*;
 use harbourline_types::*;
@@ -93,39 +93,6 @@ fn a_full_size_replacement_counts_nothing() {
 }
 
 #[test]
-fn an_order_names_the_own_offers_that_it_cancelled() {
-    for kind in 0..5 {
-        let mut s = Script::new(3, 2);
-        let own = s.rest(0, sell(100, 1));
-        s.rest(1, sell(101, 1));
-        s.rest(1, on(1, buy(50, 1)));
-        let order = match kind {
-            0..3 => s.place(0, buy(101, 1), [Gtc, Ioc, Fok][kind]),
-            3 => s.take(0, buy(101, 1), own),
-            _ => s.sweep(0, &[(on(1, sell(50, 1)), &[]), (buy(101, 1), &[])]),
-        };
-        assert_eq!(told(&mut s, order).2.own_offers, [own], "{kind}");
-        s.finish();
-        assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
-        let gone = s.records(BASE).flat_map(|it| it.gone_offers(BASE)).find(|it| it.offer == own);
-        assert!(kind != 3 || !gone.unwrap().excludes(order.admit_by), "a broker could refuse it");
-    }
-}
-
-#[test]
-fn a_fok_that_is_granted_and_then_aborted_leaves_its_owners_offer() {
-    let mut s = Script::new(5, 2);
-    let own = s.rest(0, sell(100, 1));
-    s.rest(1, sell(101, 1));
-    let fok = s.place(0, buy(101, 1), Fok);
-    s.run_for(6);
-    s.cut.insert(BASE);
-    assert!(s.outcome(fok).is_err());
-    s.finish();
-    assert_eq!(s.closed(own), None);
-}
-
-#[test]
 fn a_revocation_says_whether_it_found_the_key_and_the_owners_own_is_refused() {
     let mut s = Script::new(2, 2);
     s.act(0, BASE, Action::GrantKey { key: account(1) });
@@ -163,41 +130,17 @@ fn nothing_is_paid_to_an_account_that_nobody_can_sign_for() {
 }
 
 #[test]
-fn an_ioc_whose_fill_is_aborted_says_so_and_ends_no_own_offer_that_it_does_not_list() {
+fn an_ioc_whose_fill_is_aborted_says_so() {
     // The maker group's grant is lost for good, or comes after the deadline.
     for groups in [5, 2] {
         let mut s = Script::new(groups, 2);
-        let own = s.rest(0, sell(100, 1));
         s.rest(1, sell(101, 1));
         let ioc = s.place(0, buy(101, 1), Ioc);
         s.run_for(6);
         s.cut.insert(BASE);
         s.run_for(if groups == 2 { 2_200 } else { 4_000 });
         s.finish();
-        match s.answer(ioc) {
-            Record::Refused { reason, .. } => {
-                assert_eq!((reason, s.closed(own)), (Reason::FillAborted, None))
-            }
-            // The word that it had passed its owner's offer came before the fill's end did.
-            Record::Completed(done) => {
-                assert_eq!((groups, done.filled, done.reason), (2, 0, Some(Reason::FillAborted)));
-                assert!(told(&mut s, ioc).2.own_offers == [own] && s.closed(own).is_some());
-            }
-            other => panic!("{other:?}"),
-        }
-    }
-}
-
-#[test]
-fn an_ioc_names_all_of_more_own_offers_than_it_could_set_aside() {
-    for count in [256, 257, 600, 1_300] {
-        let mut s = Script::new(2, 2);
-        s.flood(0, Order::new(sell(100, 1), Gtc), count);
-        s.rest(1, sell(101, 1));
-        let ioc = s.place(0, buy(101, 1), Ioc);
-        let (filled, _, effects) = told(&mut s, ioc);
-        s.finish();
-        assert_eq!((filled, effects.own_offers.len(), s.holds(0, BASE)), (1, count, (10, 0)));
+        assert_eq!(s.outcome(ioc), Err(Reason::FillAborted));
     }
 }
 
@@ -214,14 +157,14 @@ fn an_ioc_that_replaced_an_order_and_was_cut_off_says_so() {
     assert_eq!([true, false].map(reason), [Some(Reason::GroupUnreachable), None]);
 }
 
-/// An ioc finds so many `own` offers, and more of another's than its keeper picks in one commit. That is cut
+/// An ioc finds more offers than its keeper picks in one commit. That is cut
 /// off after the first. Only then has its answer a reason.
-fn cut_between_fills(own: usize) {
+#[test]
+fn an_ioc_that_had_already_traded_says_that_it_was_cut_off() {
     const OFFERS: usize = harbourline_market::bounds::CLAIM_WORK_PER_COMMIT + 2_048;
     let answer = |is_cut| {
         let mut s = Script::new(5, 2);
         (s.conditions.repeats, s.conditions.restores) = (0.0, 0.02);
-        s.flood(0, Order::new(sell(100, 1), Gtc), own);
         s.flood(1, Order::new(sell(100, 1), Gtc), OFFERS);
         let ioc = s.place(0, buy(100, 30_000), Ioc);
         s.run_for(10);
@@ -232,66 +175,6 @@ fn cut_between_fills(own: usize) {
         completed.reason
     };
     assert_eq!([true, false].map(answer), [Some(Reason::GroupUnreachable), None]);
-}
-
-#[test]
-fn an_ioc_that_had_already_traded_says_that_it_was_cut_off() {
-    cut_between_fills(0);
-}
-
-#[test]
-fn so_does_one_that_had_cancelled_own_offers() {
-    cut_between_fills(300);
-}
-
-#[test]
-fn a_fok_does_not_name_an_own_offer_that_another_fill_takes_whole() {
-    let mut s = Script::new(2, 3);
-    let own = s.rest(0, sell(100, 1));
-    let other = s.rest(1, sell(101, 1));
-    s.place(2, buy(100, 1), Ioc);
-    s.run_for(3);
-    let sweep = s.sweep(0, &[(buy(101, 1), &[own, other])]);
-    assert_eq!(s.outcome(sweep), Ok(1));
-    s.finish();
-    let lists = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
-    let is_true = s.records(QUOTE).any(lists) == s.closed(own).is_some();
-    assert!(is_true);
-}
-
-#[test]
-fn a_claim_that_finds_only_own_offers_ends_just_those_that_it_names_whenever_a_partition_comes() {
-    for (groups, count) in [(5, 1), (2, 1), (5, 300)] {
-        for (kind, cut_after) in (0..3).flat_map(|kind| [3, 8, 13, 18, 23].map(|it| (kind, it))) {
-            let mut s = Script::new(groups, 1);
-            s.conditions.restores = 0.05;
-            let own = s.rest(0, sell(100, 1));
-            s.flood(0, Order::new(sell(100, 1), Gtc), count - 1);
-            // Or the gtc would come to rest, and meet them in a match.
-            let expires_at = Some(s.now + 1_000);
-            let order = match kind {
-                0 => s.take(0, buy(100, 1), own),
-                1 => s.place(0, buy(100, 1), Ioc),
-                _ => s.order(0, Order { expires_at, ..Order::new(buy(100, 1), Gtc) }),
-            };
-            s.run_for(cut_after);
-            s.cut.insert(BASE);
-            s.run_for(4_000);
-            s.finish();
-            let named = s.records(QUOTE).flat_map(|record| match record {
-                Record::Effects(effects) => effects.own_offers.clone(),
-                _ => Vec::new(),
-            });
-            let closed = s.records(BASE).filter_map(|record| match record {
-                Record::Closed(closed) => Some(closed.order),
-                _ => None,
-            });
-            let (named, closed) = (Vec::from_iter(named), Vec::from_iter(closed));
-            assert_eq!(named, closed, "{groups} groups, kind {kind}, cut after {cut_after}");
-            assert!(closed.is_empty() || s.outcome(order).is_ok());
-            assert!(cut_after < 18 || closed.contains(&own));
-        }
-    }
 }
 
 /// Puts the word that the claim just opened was given up in a later batch of the stream's repair.
@@ -331,32 +214,4 @@ fn an_aborted_match_does_not_cancel_a_later_post_only_offer_when_a_partition_hea
     s.finish();
     let rests = s.closed(later).is_none();
     assert!(rests);
-}
-
-#[test]
-fn an_order_names_its_own_offers_though_only_the_panel_joins_its_two_groups() {
-    for (others, tif) in [(0, Some(Ioc)), (1, Some(Ioc)), (1, Some(Fok)), (1, None)] {
-        for (cut_after, is_home_late) in [(8, false), (8, true), (13, false), (18, false)] {
-            let mut s = Script::new(5, 2);
-            let own = s.rest(0, sell(100, 1));
-            s.flood(1, Order::new(sell(101, 1), Gtc), others);
-            let order = match tif {
-                Some(tif) => s.place(0, buy(101, 1), tif),
-                None => s.sweep(0, &[(buy(101, 1), &[])]),
-            };
-            s.run_for(cut_after);
-            s.apart.insert((BASE, QUOTE));
-            // The maker group then appeals first.
-            s.cut.extend(is_home_late.then_some(QUOTE));
-            s.run_for(4_000);
-            s.cut.clear();
-            let is_refused = s.outcome(order).is_err();
-            s.finish();
-            let names = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
-            let (is_named, case) = (s.records(QUOTE).any(names), (others, tif, cut_after));
-            assert_eq!(is_named, s.closed(own).is_some(), "{case:?}");
-            // An own offer stays if the word that it was passed is lost, though the order has traded.
-            assert!(if is_refused { !is_named } else { is_named || cut_after < 13 }, "{case:?}");
-        }
-    }
 }

@@ -73,39 +73,11 @@ fn history_has_the_arming_of_a_sessions_switch_and_not_its_renewals() {
     assert_eq!(s.records(BASE).filter(|it| matches!(it, Record::Noted { .. })).count(), 2);
 }
 
-/// Whether the sender's word came in the very commit in which a fence lapsed, and so was waiting by then.
-fn was_displaced_at_a_lapse(s: &Script) -> bool {
-    use book::{Entry::Displace, Move::*};
-    s.records(BASE).any(|record| {
-        let Record::Ran(ran) = record else { return false };
-        ran.moves.iter().any(|it| matches!(it, Entered(_, Displace { .. })))
-            && ran.moves.iter().any(|it| matches!(it, Released(it) if it.side == Side::Sell))
-            && !ran.moves.iter().any(|it| matches!(it, Heard(_)))
-    })
-}
-
 #[test]
-fn a_displace_comes_as_the_fence_lapses_and_ends_a_bid_whose_cancel_waits() {
+fn an_edit_may_have_the_latest_expiry_that_there_is() {
     let mut s = Script::new(2, 1);
-    let bid = s.rest(0, buy(100, 1));
-    s.place(0, sell(99, 1), Ioc);
-    s.cancel(0, bid);
-    s.run_for(7);
-    let usual = std::mem::replace(&mut s.conditions.delay_ms, (1_995, 1_995));
-    s.run_for(2_100);
-    s.conditions.delay_ms = usual;
+    let (replaces, expires_at) = (Some(s.rest(0, sell(100, 1))), Some(Millis::MAX));
+    let edit = s.order(0, Order { replaces, expires_at, ..Order::new(sell(101, 1), Gtc) });
+    assert_eq!(s.outcome(edit), Ok(0));
     s.finish();
-    assert!(was_displaced_at_a_lapse(&s));
-}
-
-#[test]
-fn a_displace_comes_as_the_fence_lapses_and_ends_a_bid_that_would_cross() {
-    let mut s = Script::new(2, 1);
-    s.rest(0, buy(100, 1));
-    s.place(0, sell(99, 1), Gtc);
-    // The keeper's next commit, which has the sender's word, comes after a stall.
-    s.run_for(14);
-    s.groups[BASE.index()].ahead = 2_600;
-    s.finish();
-    assert!(was_displaced_at_a_lapse(&s));
 }

@@ -81,8 +81,9 @@ fn a_fok_that_is_short_only_by_reserved_size_waits_and_keeps_its_place() {
     reserve_in_vain(&mut s, buy(100, 1), offer);
     let [hopeless, patient] = [3, 2].map(|lots| s.place(2, buy(101, lots), Fok));
     let later = s.place(3, buy(101, 1), Ioc);
-    assert_eq!(s.outcome(hopeless), Err(Reason::NotEnoughOffered));
+    s.run_for(20);
     assert!(!s.answers.contains_key(&patient));
+    assert_eq!(s.outcome(hopeless), Err(Reason::NotEnoughOffered));
     assert_eq!([patient, later].map(|it| s.outcome(it)), [Ok(2), Ok(0)]);
     s.finish();
 }

@@ -35,6 +35,6 @@ fn a_cancel_a_requote_and_a_taker_cost_no_more_than_they_did() {
         ]
     });
     // The last two are a replacement that crosses, and an ioc that meets an own offer.
-    assert_eq!(costs[0], [(3, 2, 15), (3, 2, 15), (3, 5, 15), (5, 7, 25), (3, 7, 15)]);
-    assert_eq!(costs[1], [(4, 2, 55), (4, 2, 55), (3, 5, 15), (6, 7, 65), (3, 6, 15)]);
+    assert_eq!(costs[0], [(3, 2, 15), (3, 2, 15), (3, 5, 15), (5, 7, 25), (3, 5, 15)]);
+    assert_eq!(costs[1], [(4, 2, 55), (4, 2, 55), (3, 5, 15), (6, 7, 65), (3, 5, 15)]);
 }

@@ -41,11 +41,11 @@ fn a_post_only_order_never_takes() {
 }
 
 #[test]
-fn of_an_owners_two_crossing_offers_the_older_is_cancelled() {
+fn of_an_owners_two_crossing_offers_the_newer_ends() {
     for (older, newer) in BOTH_WAYS.map(|pair| pair()) {
         let mut s = Script::new(2, 1);
         let ids = cross(&mut s, (0, Order::new(older, Gtc)), (0, Order::new(newer, Gtc)));
-        assert_eq!(ids.map(|id| s.closed(id)), [Some((CloseCause::SelfTrade, 0, 5)), None]);
+        assert_eq!(ids.map(|id| s.closed(id)), [None, Some((CloseCause::SelfTrade, 0, 3))]);
         s.finish();
     }
 }
@@ -59,31 +59,6 @@ fn orders_that_each_find_the_other_reserved_still_meet() {
     s.place(1, buy(103, 5), Gtc);
     s.finish();
     assert_eq!((s.holds(0, BASE), s.holds(1, BASE)), ((-50, 0), (50, 0)));
-}
-
-#[test]
-fn a_bid_across_a_hundred_own_asks_clears_in_a_few_round_trips_whoever_rests_between() {
-    for (tif, others) in [(Gtc, 0), (PostOnly, 0), (Gtc, 1)] {
-        let mut s = Script::with(2, 2, crate::harness::Conditions::CALM, 1);
-        let mut own = Vec::new();
-        for price in 100..200 {
-            own.push(s.order(0, Order::new(sell(price, 1), tif)));
-            (0..others).for_each(|_| _ = s.place(1, sell(price, 1), Gtc));
-        }
-        s.run_for(40);
-        s.cut.insert(BASE);
-        s.place(1, buy(1, 1), Ioc);
-        s.run_for(14_000);
-        let bid = s.rest(0, buy(300, 500));
-        s.cut.clear();
-        while s.closed(own[0]).is_none() {
-            s.run_for(1);
-        }
-        s.run_for(50);
-        assert!(own.iter().all(|ask| s.closed(*ask) == Some((CloseCause::SelfTrade, 0, 1))));
-        s.finish();
-        assert_eq!((s.closed(bid), s.trades), (None, 100 * others));
-    }
 }
 
 #[test]

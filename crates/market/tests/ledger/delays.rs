@@ -148,119 +148,6 @@ fn a_delayed_cancel_all_is_answered_in_a_silent_group() {
     assert!(is_prompt);
 }
 
-#[test]
-fn a_maker_cannot_skip_the_delay_by_trading_with_itself_alone() {
-    for way in 0..3 {
-        let mut s = script();
-        let offer = s.rest(0, sell(100, 2));
-        let pull = match way {
-            0 => s.take(0, buy(100, 1), offer),
-            _ => s.place(0, buy(100, 1), [Ioc, Gtc][way - 1]),
-        };
-        s.run_for(DELAY / 2);
-        let early = s.take(2, buy(100, 1), offer);
-        assert_eq!(s.outcome(pull), Ok(0));
-        assert!(s.now < crate::harness::START + 80 + DELAY + 40);
-        s.finish();
-        assert_eq!(s.closed(offer).map(|(cause, ..)| cause), Some(CloseCause::SelfTrade));
-        let fills = s.outcome(early);
-        assert_eq!(fills, Ok(1), "{way}");
-    }
-}
-
-#[test]
-fn a_fok_that_finds_only_its_owners_offer_leaves_it() {
-    let mut s = script();
-    let offer = s.rest(0, sell(100, 2));
-    let fok = s.place(0, buy(100, 1), Fok);
-    assert_eq!(s.outcome(fok), Err(Reason::NotEnoughOffered));
-    s.finish();
-    assert_eq!(s.closed(offer), None);
-}
-
-#[test]
-fn nor_by_having_more_offers_than_one_fill_sets_aside() {
-    let mut s = script();
-    let offer = s.rest(0, sell(100, 2));
-    s.flood(0, Order::new(sell(101, 1), Gtc), 300);
-    s.run_for(500);
-    s.place(0, buy(101, 1), Ioc);
-    s.run_for(DELAY / 2);
-    let early = s.take(2, buy(100, 1), offer);
-    assert_eq!(s.outcome(early), Ok(1), "the offer was pulled before its delay");
-}
-
-/// An ioc meets so many of its owner's offers and then another's, whose cancel is sent `after_ms` later.
-fn cancel_behind_own_offers(count: usize, after_ms: Millis) {
-    let mut s = script();
-    (s.conditions.repeats, s.conditions.restores) = (0.0, 0.05);
-    s.flood(0, Order::new(sell(100, 1), Gtc), count);
-    let offer = s.rest(1, sell(101, 1));
-    let ioc = s.place(0, buy(101, 1), Ioc);
-    s.run_for(after_ms);
-    s.cancel(1, offer);
-    assert_eq!(s.outcome(ioc), Ok(1), "the cancel passed an ioc behind {count} own offers");
-    s.finish();
-}
-
-#[test]
-fn no_later_cancel_passes_an_order_behind_more_own_offers_than_one_fill_sets_aside() {
-    cancel_behind_own_offers(600, 5);
-    cancel_behind_own_offers(1_023, 5);
-}
-
-#[test]
-fn an_order_waits_out_the_delay_once_however_many_own_offers_it_meets() {
-    cancel_behind_own_offers(2_000, DELAY - 10);
-}
-
-#[test]
-fn nor_one_behind_a_thousand_own_offers() {
-    cancel_behind_own_offers(1_024, 5);
-}
-
-fn pull_by_trading_with_another(tif: TimeInForce) {
-    let mut s = script();
-    let offer = s.rest(0, sell(100, 2));
-    s.rest(1, sell(101, 1));
-    let pull = s.place(0, buy(101, 1), tif);
-    s.run_for(DELAY / 2);
-    let early = s.take(2, buy(100, 1), offer);
-    assert_eq!(s.outcome(pull), Ok(1));
-    assert_eq!(s.outcome(early), Ok(1), "the offer was pulled before its delay");
-}
-
-#[test]
-fn an_ioc_that_trades_with_another_leaves_its_owners_offer_for_the_delay() {
-    pull_by_trading_with_another(Ioc);
-}
-
-#[test]
-fn a_fok_that_trades_with_another_leaves_its_owners_offer_for_the_delay() {
-    pull_by_trading_with_another(Fok);
-}
-
-#[test]
-fn a_gtc_that_trades_with_another_leaves_its_owners_offer_for_the_delay() {
-    pull_by_trading_with_another(Gtc);
-}
-
-#[test]
-fn no_later_claim_passes_one_that_meets_its_owners_offer() {
-    for tif in [Ioc, Fok, Gtc] {
-        let mut s = script();
-        s.rest(1, sell(100, 1));
-        s.rest(0, sell(101, 1));
-        s.rest(1, sell(102, 1));
-        let first = s.place(0, buy(102, 2), tif);
-        s.run_for(DELAY / 2);
-        let later = s.place(2, buy(102, 1), Ioc);
-        // All that is left for it is the offer that gave way.
-        assert_eq!([s.outcome(first), s.outcome(later)], [Ok(2), Ok(1)], "{tif:?}");
-        assert_eq!(s.settled(QUOTE).iter().map(|it| it.price).collect::<Vec<_>>(), [100, 102, 101]);
-    }
-}
-
 /// Has `sender` cancel more of trader 0's offers within one delay than a group lets wait for funds.
 /// Gives how many were refused as overloaded, and what trader 1's cancel and post-only order then get.
 fn behind_a_flood(sender: u64) -> (usize, [Result<Lots, Reason>; 2]) {
@@ -351,20 +238,6 @@ fn nor_does_the_revocation_of_its_key() {
 }
 
 #[test]
-fn an_ioc_that_waits_out_the_longest_delay_past_its_deadline_lists_the_offer_that_it_ended() {
-    for link_ms in [400, 600, 800, 950] {
-        let mut s = Script::delaying((4, 1), 1_000);
-        let own = s.rest(0, sell(100, 1));
-        s.conditions.delay_ms = (link_ms, link_ms);
-        let ioc = s.place(0, buy(100, 1), Ioc);
-        assert_eq!(s.outcome(ioc), Ok(0), "{link_ms} ms");
-        s.finish();
-        let lists_it = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
-        assert!(s.closed(own).is_some() && s.records(QUOTE).any(lists_it), "{link_ms} ms");
-    }
-}
-
-#[test]
 fn a_setting_of_the_switch_that_waits_does_not_undo_a_later_one_of_its_request() {
     for (first, last) in [(0, 60_000), (20, 60_000), (20, 1_500)] {
         let mut s = script();
@@ -405,25 +278,6 @@ fn post_behind(s: &mut Script, first: Vec<Action>, is_one_request: bool) -> Acti
     let request = s.request(0, QUOTE, actions);
     s.submit(0, &request);
     request.id_at(request.actions.len() - 1)
-}
-
-#[test]
-fn a_post_only_order_waits_for_the_self_trade_that_clears_its_way() {
-    for (tif, is_one_request, is_held_up) in [Ioc, Gtc]
-        .into_iter()
-        .flat_map(|tif| [(tif, true, false), (tif, false, false), (tif, true, true)])
-    {
-        let mut s = script();
-        let order = s.rest(0, buy(50, 1));
-        let cancel = is_held_up.then_some(Action::Cancel { order });
-        let taker = Action::Place(Order::new(buy(100, 1), tif));
-        let quote =
-            post_behind(&mut s, cancel.into_iter().chain([taker]).collect(), is_one_request);
-        let outcome = s.outcome(quote);
-        s.finish();
-
-        assert_eq!(outcome, Ok(0), "{tif:?}, {is_one_request}, {is_held_up}");
-    }
 }
 
 #[test]

@@ -7,33 +7,6 @@ const DELAY: Millis = 200;
 /// All the base asset that a trader has, in lots.
 const ALL: Lots = FUNDS / 10;
 
-/// What an ioc gets of an offer that is cancelled after it, if `count` of its owner's stand before that.
-fn behind_own_offers(count: usize, commit_ms: Millis) -> Result<Lots, Reason> {
-    let mut s = Script::delaying((2, 2), DELAY);
-    s.conditions.restores *= f64::from(count < 10_000);
-    s.flood(0, Order::new(sell(100, 1), Gtc), count);
-    let offer = s.rest(1, sell(101, 1));
-    (s.conditions.delay_ms, s.conditions.commit_ms) = ((150, 150), commit_ms);
-    let ioc = s.place(0, buy(101, 1), Ioc);
-    s.run_for(20);
-    s.cancel(1, offer);
-    let Record::Completed(done) = s.answer(ioc) else { panic!("it was refused") };
-    done.reason.map_or(Ok(done.filled), Err)
-}
-
-#[test]
-fn no_cancel_passes_an_order_behind_thousands_of_own_offers_on_slow_links() {
-    assert_eq!(behind_own_offers(600, 1), Ok(1));
-    assert_eq!(behind_own_offers(4_000, 1), Ok(1), "the cancel passed it");
-}
-
-/// A commit goes past 16,384 of them, so the second order runs out of time, and says so.
-#[test]
-fn nor_one_whose_own_offers_take_seconds() {
-    assert_eq!(behind_own_offers(4_000, 500), Ok(1));
-    assert_eq!(behind_own_offers(66_000, 500), Err(Reason::FillAborted));
-}
-
 /// How long an ioc takes behind a replacement at `price`, which its owner stops before it can trade.
 fn wait_behind_stopped_replacement(price: Ticks) -> Millis {
     let mut s = Script::delaying((2, 3), DELAY);

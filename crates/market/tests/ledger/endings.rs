@@ -242,64 +242,6 @@ fn with_no_delay_an_end_still_passes_no_order_on_its_way() {
 }
 
 #[test]
-fn an_offer_that_gives_way_stays_for_the_delay_however_many_do() {
-    for tif in [Ioc, Gtc] {
-        let mut s = Script::delaying((2, 3), 1_000);
-        (s.conditions.repeats, s.conditions.restores) = (0.0, 0.05);
-        s.flood(0, Order::new(sell(100, 1), Gtc), 3_000);
-        s.rest(1, sell(101, 1));
-        let pull = s.place(0, buy(101, 1), tif);
-        assert_eq!(s.outcome(pull), Ok(1));
-        let ioc = s.place(2, buy(100, 2_000), Ioc);
-        assert_eq!(s.outcome(ioc), Ok(2_000));
-        s.finish();
-        assert_eq!(s.holds(0, BASE), (10 - 20_000, 0));
-    }
-}
-
-#[test]
-fn an_offer_that_gives_way_is_shown_while_it_can_be_taken_and_holds_up_no_claim() {
-    let mut s = Script::delaying((2, 3), 1_000);
-    let own = s.rest(0, sell(100, 5));
-    s.rest(0, buy(100, 1));
-    let book = s.read(BASE, Query::Book { market: MarketId(0), after: None, levels: 10 });
-    assert!(matches!(&book, Reading::Book { levels, .. } if levels.len() == 1), "{book:?}");
-    let (began, ioc) = (s.now, s.place(2, buy(100, 2), Ioc));
-    assert_eq!((s.outcome(ioc), s.now - began), (Ok(2), 15));
-    s.finish();
-    assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 2, 3)));
-}
-
-#[test]
-fn the_older_of_an_owners_offers_that_cross_stays_for_the_delay_in_either_group() {
-    for (older, newer) in [(sell(100, 2), buy(100, 1)), (buy(100, 2), sell(100, 1))] {
-        let mut s = Script::delaying((2, 2), DELAY);
-        let old = s.place(0, older, Gtc);
-        // A bid is in its book one commit after its receipt.
-        s.run_for(7);
-        let new = s.place(0, newer, Gtc);
-        s.run_for(DELAY / 2);
-        let ioc = s.place(1, newer, Ioc);
-        assert_eq!(s.outcome(ioc), Ok(1));
-        s.finish();
-        assert_eq!([old, new].map(|it| s.closed(it)), [Some((CloseCause::SelfTrade, 1, 1)), None]);
-    }
-}
-
-#[test]
-fn an_offer_comes_back_if_the_fill_that_it_gave_way_to_is_aborted() {
-    let mut s = Script::delaying((3, 2), DELAY);
-    let own = s.rest(0, sell(100, 1));
-    s.rest(1, sell(101, 1));
-    let sweep = s.sweep(0, &[(buy(101, 1), &[]), (on(2, sell(1, 1)), &[])]);
-    assert_eq!(s.outcome(sweep), Err(Reason::NotEnoughOffered));
-    s.run_for(2 * DELAY);
-    let bid = s.place(1, buy(100, 1), Gtc);
-    assert_eq!((s.outcome(bid), s.closed(own)), (Ok(1), None));
-    s.finish();
-}
-
-#[test]
 fn a_switch_that_is_shorter_than_the_delay_does_not_fire_while_it_is_renewed() {
     let mut s = Script::delaying((2, 1), DELAY);
     let offer = s.rest(0, sell(100, 1));
@@ -352,8 +294,8 @@ fn no_later_order_or_cancel_passes_a_replacement_that_takes() {
 }
 
 #[test]
-fn a_replacement_that_takes_holds_up_no_later_order_at_its_price_and_keeps_only_what_it_needs() {
-    for (bid, paid, wait) in [(2, 100, 15), (1, 99, 15 + DELAY)] {
+fn a_replacement_that_takes_holds_up_a_later_order_for_its_delay_and_keeps_only_what_it_needs() {
+    for (bid, paid, wait) in [(2, 100, 15 + DELAY), (1, 99, 15 + DELAY)] {
         let mut s = Script::delaying((2, 3), DELAY);
         let offer = s.rest(0, sell(200, 1));
         [buy(100, bid), buy(99, 1)].into_iter().for_each(|bid| _ = s.rest(1, bid));
@@ -378,8 +320,9 @@ fn a_replacement_that_is_not_placed_keeps_no_offer_from_a_later_order() {
     s.finish();
 }
 
+/// Each is an order that must be ahead of the other as an end, so one of them loses (D12).
 #[test]
-fn of_two_replacements_that_each_want_the_others_old_offer_the_earlier_gets_it() {
+fn of_two_replacements_that_each_want_the_others_old_offer_the_later_gets_it() {
     for (first, gap) in [(0, 0), (0, 2), (1, 5)] {
         let mut s = Script::delaying((2, 2), DELAY);
         let old = [s.rest(0, sell(101, 1)), s.rest(1, buy(100, 1))];
@@ -393,7 +336,7 @@ fn of_two_replacements_that_each_want_the_others_old_offer_the_earlier_gets_it()
             s.run_for(gap);
             id
         });
-        assert_eq!(new.map(|id| s.outcome(id)), [Ok(1), Ok(0)], "{first}, {gap}");
+        assert_eq!(new.map(|id| s.outcome(id)), [Ok(0), Ok(1)], "{first}, {gap}");
         assert!(s.now - began < DELAY + 50);
         s.finish();
     }
@@ -411,24 +354,6 @@ fn a_replacement_and_an_order_of_the_other_side_do_not_wait_for_each_other() {
     assert_eq!(s.outcome(new), Ok(1));
     assert!(s.now - began < DELAY + 30);
     s.finish();
-}
-
-#[test]
-fn what_follows_an_answer_finds_the_own_offers_that_it_lists_closed() {
-    for after in [11, 16, 30] {
-        let mut s = Script::delaying((2, 2), DELAY);
-        s.rest(0, sell(100, ALL));
-        s.place(0, buy(100, 1), Ioc);
-        s.run_for(after);
-        let transfer = s.act(0, BASE, Action::Transfer { to: account(1), amount: FUNDS });
-        let open = s.read(BASE, Query::OpenOrders { owner: account(0), after: None, limit: 9 });
-        assert_eq!(
-            (open, s.outcome(transfer)),
-            (Reading::OpenOrders(Vec::new()), Ok(0)),
-            "{after}"
-        );
-        s.finish();
-    }
 }
 
 #[test]

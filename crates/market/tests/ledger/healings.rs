@@ -33,7 +33,7 @@ fn a_sweep_is_not_told_that_an_offer_is_gone_whose_winner_then_fails() {
 }
 
 #[test]
-fn a_saved_bid_that_crosses_an_ask_which_its_owner_cancels_is_not_passed_at_the_healing() {
+fn a_saved_bid_that_crosses_nothing_of_its_owners_is_not_passed_at_the_healing() {
     let prices = |has_own_ask: bool| {
         let mut s = Script::new(5, 4);
         s.rest(KEY, buy(98, 1));
@@ -51,8 +51,12 @@ fn a_saved_bid_that_crosses_an_ask_which_its_owner_cancels_is_not_passed_at_the_
         s.run_for(6_000);
         Vec::from_iter(s.settled(BASE).iter().map(|trade| trade.price))
     };
-    assert_eq!(prices(false), [100]);
-    assert_eq!(prices(true), [100], "the later edit passed the saved bid");
+    assert_eq!(prices(false), [100], "the later edit passed the saved bid");
+    assert_eq!(
+        prices(true),
+        [98],
+        "the bid crossed its owner's ask when it was placed, and so ends"
+    );
 }
 
 #[test]
@@ -188,27 +192,4 @@ fn a_sale_that_finds_some_lots_passes_no_better_bid_that_was_saved() {
         }
     }
     assert!(refusals > 0, "no sale ran ahead of the bid");
-}
-
-#[test]
-fn an_ask_that_an_answer_lists_as_ending_trades_no_more_and_closes_at_the_healing() {
-    for (tif, sent_after) in
-        [Ioc, Gtc].into_iter().flat_map(|it| [0, 100, 2_500, 5_900].map(|ms| (it, ms)))
-    {
-        let mut s = Script::new(5, 3);
-        let ask = s.rest(OWNER, sell(100, 1));
-        let take = s.take(OWNER, buy(100, 1), ask);
-        while !s.records(QUOTE).any(|it| matches!(it, Record::Escrowed(it) if it.id == take)) {
-            s.run_for(1);
-        }
-        s.deaf.insert(BASE);
-        s.run_for(sent_after);
-        s.place(OTHER, buy(100, 1), tif);
-        s.run_for(6_000 - sent_after);
-        s.deaf.clear();
-        s.finish();
-        let lists = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [ask]);
-        assert!(s.records(QUOTE).any(lists), "{tif:?}, {sent_after}");
-        assert_eq!(s.closed(ask), Some((CloseCause::SelfTrade, 0, 1)), "{tif:?}, {sent_after}");
-    }
 }

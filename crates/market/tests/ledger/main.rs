@@ -51,7 +51,6 @@ mod room;
 mod script;
 mod session_switches;
 mod sieges;
-mod signers;
 mod signing;
 mod stops;
 mod strangers;

@@ -35,17 +35,15 @@ fn an_ioc_releases_what_it_cannot_fill() {
 #[test]
 fn a_fok_fills_whole_or_leaves_everything_alone() {
     let mut s = Script::new(2, 2);
-    let own = s.rest(1, sell(99, 1));
-    s.rest(0, sell(100, 3));
+    let offer = s.rest(0, sell(100, 3));
     let short = s.place(1, buy(100, 4), Fok);
-    assert_eq!((s.outcome(short), s.closed(own)), (Err(Reason::NotEnoughOffered), None));
+    assert_eq!((s.outcome(short), s.closed(offer)), (Err(Reason::NotEnoughOffered), None));
     let whole = s.place(1, buy(100, 3), Fok);
     assert_eq!(s.outcome(whole), Ok(3));
     assert!(matches!(
-        s.read(BASE, Query::Fate(own)),
+        s.read(BASE, Query::Fate(offer)),
         Reading::Fate(Fate::Answered { open: None, .. })
     ));
-    assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
     s.finish();
     assert_eq!(s.holds(1, QUOTE), (-300, 0));
 }
@@ -111,17 +109,6 @@ fn an_order_larger_than_one_fill_goes_on_in_further_fills() {
 }
 
 #[test]
-fn an_order_gets_past_any_number_of_its_owners_offers() {
-    let mut s = Script::with(2, 2, Conditions::CALM, 1);
-    s.flood(0, Order::new(sell(100, 1), Gtc), 2000);
-    s.rest(1, sell(101, 1));
-    let order = s.place(0, buy(101, 1), Ioc);
-    assert_eq!(s.outcome(order), Ok(1));
-    s.finish();
-    assert_eq!(s.holds(0, BASE), (10, 0));
-}
-
-#[test]
 fn orders_toward_a_silent_group_are_refused_or_rest() {
     let mut s = Script::new(4, 2);
     s.rest(0, sell(100, 5));
@@ -144,26 +131,4 @@ fn a_fok_passes_any_number_of_reserved_offers() {
         [(1000, Ioc), (1000, Ioc), (1, Fok)].map(|(lots, tif)| s.place(1, buy(100, lots), tif));
     assert_eq!(orders.map(|order| s.outcome(order)), [Ok(1000), Ok(1000), Ok(1)]);
     s.finish();
-}
-
-#[test]
-fn a_replacement_never_counts_an_offer_that_gives_way_as_filled() {
-    for is_aborted in [true, false] {
-        let mut s = Script::new(2, 2);
-        let old = s.rest(0, sell(100, 2));
-        s.rest(1, sell(101, 1));
-        s.place(0, buy(101, 1), Ioc);
-        s.run_for(6);
-        let new = s.order(0, Order { replaces: Some(old), ..Order::new(sell(200, 2), Gtc) });
-        if is_aborted {
-            // The grant comes after the deadline.
-            s.conditions.delay_ms = (2_100, 2_100);
-            s.run_for(1_900);
-            s.conditions.delay_ms = (5, 5);
-        }
-        // The offer has ended for the ioc, or has come back whole.
-        assert_eq!(s.outcome(new), if is_aborted { Ok(0) } else { Err(Reason::NothingToReplace) });
-        s.finish();
-        assert_eq!(s.holds(0, BASE).1, if is_aborted { 20 } else { 0 }, "{is_aborted}");
-    }
 }

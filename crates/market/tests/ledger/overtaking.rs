@@ -10,16 +10,14 @@ fn replace(s: &mut Script, trader: u64, old: ActionId, limit: Limit) -> ActionId
     s.order(trader, Order { replaces: Some(old), ..Order::new(limit, Gtc) })
 }
 
-/// Whether an ioc that is sent `after` a gtc passes it, if the bid that could fill the gtc is its
-/// owner's or has just been cancelled.
-fn passes_a_gtc(it: Sides, is_own: bool, after: Millis) -> bool {
+/// Whether an ioc that is sent `after` a gtc passes it, if the bid that could fill the gtc has just
+/// been cancelled.
+fn passes_a_gtc(it: Sides, after: Millis) -> bool {
     let mut s = Script::new(2, 4);
     s.rest(0, it.offer(50, 10));
-    let bid = s.rest(if is_own { 2 } else { 1 }, it.bid(0, 100));
-    if !is_own {
-        s.cancel(1, bid);
-        s.run_for(15);
-    }
+    let bid = s.rest(1, it.bid(0, 100));
+    s.cancel(1, bid);
+    s.run_for(15);
     let gtc = s.enter(2, Order::new(it.offer(0, 10), Gtc));
     s.run_for(after);
     let ioc = s.place(3, it.bid(60, 1), Ioc);
@@ -30,25 +28,9 @@ fn passes_a_gtc(it: Sides, is_own: bool, after: Millis) -> bool {
 
 #[test]
 fn no_ioc_goes_far_past_a_gtc_that_the_book_seemed_able_to_fill() {
-    for (it, is_own) in BOTH_WAYS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
-        let passes = (0..16).find(|after| passes_a_gtc(it, is_own, *after));
-        assert_eq!(passes, None, "{it:?}, {is_own}");
-    }
-}
-
-#[test]
-fn no_order_passes_a_replacement_that_meets_its_owners_other_quote() {
-    for (it, after) in BOTH_WAYS.into_iter().flat_map(|it| (0..16).map(move |after| (it, after))) {
-        let mut s = Script::new(2, 4);
-        s.rest(0, it.offer(50, 10));
-        s.rest(2, it.bid(-1, 100));
-        let old = s.rest(2, it.offer(0, 10));
-        replace(&mut s, 2, old, it.offer(-1, 10));
-        s.run_for(after);
-        let ioc = s.place(3, it.bid(60, 1), Ioc);
-        s.finish();
-        let paid = prices_paid(&s, ioc);
-        assert!(paid == [it.price(0)] || paid == [it.price(-1)], "{paid:?}: {it:?}, {after} ms");
+    for it in BOTH_WAYS {
+        let passes = (0..16).find(|after| passes_a_gtc(it, *after));
+        assert_eq!(passes, None, "{it:?}");
     }
 }
 

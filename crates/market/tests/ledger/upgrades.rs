@@ -213,51 +213,12 @@ fn groups_of_different_formats_refuse_each_others_fills_and_lock_nothing() {
     s.finish();
 }
 
-#[test]
-fn an_offer_that_is_aside_ends_though_its_groups_upgrade_while_they_are_apart() {
-    let mut s = Script::delaying((5, 2), 300);
-    s.conditions.repeats = 0.0;
-    let own = s.rest(1, sell(99, 1));
-    s.rest(0, sell(100, 1));
-    let ioc = s.place(1, buy(100, 1), Ioc);
-    s.run_for(12);
-    s.cut.insert(BASE);
-    upgrade_all(&mut s);
-    assert_eq!((s.outcome(ioc), s.groups[BASE.index()].carried), (Ok(1), 1));
-    s.cut.clear();
-    while s.settled(BASE).is_empty() {
-        s.run_for(1);
-    }
-    assert_eq!(s.closed(own), None, "it must wait for the market's delay");
-    s.finish();
-    assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)), "it is listed as ending");
-}
-
-#[test]
-fn an_own_offer_ends_though_the_sweep_that_passed_it_crosses_an_upgrade() {
-    for is_upgraded in [false, true] {
-        let mut s = Script::new(5, 2);
-        s.conditions.repeats = 0.0;
-        let own = s.rest(1, sell(99, 1));
-        s.rest(0, sell(100, 1));
-        let sweep = s.sweep(1, &[(buy(100, 1), &[])]);
-        s.run_for(12);
-        s.cut.insert(BASE);
-        is_upgraded.then(|| upgrade_all(&mut s));
-        assert_eq!(s.outcome(sweep), Ok(1));
-        s.finish();
-        assert!(is_upgraded || s.closed(own).is_some());
-        assert!(s.closed(own).is_some(), "it is listed as ending");
-    }
-}
-
 /// One group is cut off at each moment of the order's life, and stays so until all have upgraded.
 #[test]
-fn an_own_offer_that_an_answer_lists_ends_wherever_an_upgrade_parts_its_groups() {
+fn no_order_ends_an_own_offer_wherever_an_upgrade_parts_its_groups() {
     let sides =
         [(sell(99, 1), sell(100, 1), buy(100, 1)), (buy(101, 1), buy(100, 1), sell(100, 1))];
     let ways = [BASE, QUOTE].map(|cut| [(cut, false), (cut, true)]).concat();
-    let mut listed = 0;
     for ((own, other, taker), (cut, is_sweep)) in
         sides.iter().flat_map(|side| ways.iter().map(move |way| (*side, *way)))
     {
@@ -266,26 +227,23 @@ fn an_own_offer_that_an_answer_lists_ends_wherever_an_upgrade_parts_its_groups()
             s.conditions.repeats = 0.0;
             let own = s.rest(1, own);
             s.rest(0, other);
-            let order = if is_sweep { s.sweep(1, &[(taker, &[])]) } else { s.place(1, taker, Ioc) };
+            if is_sweep {
+                s.sweep(1, &[(taker, &[])])
+            } else {
+                s.place(1, taker, Gtc)
+            };
             s.run_for(after);
             s.cut.insert(cut);
             upgrade_all(&mut s);
             s.cut.clear();
             s.finish();
-            let lists = |it: &Record| matches!(it, Record::Effects(it) if it.own_offers == [own]);
-            let is_listed = s.records(order.group).any(lists);
-            assert!(
-                !is_listed || s.closed(own).is_some(),
-                "{taker:?}, {cut} cut after {after} ms, {is_sweep}"
+            assert_eq!(
+                (s.trades, s.closed(own)),
+                (0, None),
+                "{taker:?}, {cut} cut after {after} ms"
             );
-            assert!(
-                !is_sweep || is_listed || s.closed(own).is_none(),
-                "a sweep that failed has ended it"
-            );
-            listed += u32::from(is_listed);
         }
     }
-    assert!(listed >= 24, "{listed}");
 }
 
 #[test]

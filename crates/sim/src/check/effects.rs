@@ -3,17 +3,16 @@
 
 use super::{
     Records,
-    answers::answer,
     liveness::{groups_of, is_sound},
 };
 use crate::world::{Sent, World};
 use anyhow::{Result, ensure};
 use harbourline_client::{Answer, Outcome};
 use harbourline_types::{
-    Action, ActionId, CloseCause, Effects, FillStage, GroupId, Limit, Lots, Order, Reason, Record,
-    RecordRef,
+    Action, ActionId, CloseCause, Effects, FillStage, GroupId, Lots, Order, Record, RecordRef,
+    TimeInForce,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 pub fn check(world: &World, records: &Records) -> Result<()> {
     let is_trusted = |sent: &&Sent| is_sound(world, &groups(world, sent));
@@ -42,14 +41,6 @@ fn effects(answer: &Answer) -> Option<&Effects> {
 
 fn groups(world: &World, sent: &Sent) -> Vec<GroupId> {
     groups_of(world, &sent.act.action, sent.id.group)
-}
-
-fn limits(sent: &Sent) -> Vec<Limit> {
-    match &sent.act.action {
-        Action::Place(Order { limit, .. }) | Action::Take { limit, .. } => vec![*limit],
-        Action::Sweep { legs, .. } => legs.iter().map(|leg| leg.limit).collect(),
-        _ => Vec::new(),
-    }
 }
 
 fn placed(sent: &Sent) -> Option<&Order> {
@@ -111,42 +102,25 @@ fn check_replacements(
     Ok(())
 }
 
-/// An offer that gave way is named in an answer, unless it met another of its owner's that had come to rest.
-/// An order of a granted key also closes so if it stops at an offer that the key did not sign, and says so itself.
+/// An order ends as a self-trade only if an offer of its owner's that it crosses may have been in the book. No order
+/// ends another (D8).
 fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Records) -> Result<()> {
-    let named = answered.iter().filter_map(|(_, answer)| effects(answer));
-    let named: BTreeSet<_> = named.flat_map(|effects| &effects.own_offers).collect();
-    for (at, id) in closed_by(CloseCause::SelfTrade, records).filter(|it| !named.contains(&it.1)) {
-        let Some(offer) = world.sent.iter().find(|sent| sent.id == id) else { continue };
-        let Some(Order { limit: ours, .. }) = placed(offer) else { continue };
-        let crosses = |theirs: &Limit| {
-            (theirs.market, theirs.side) == (ours.market, ours.side.opposite())
-                && ours.side.accepts(ours.price, theirs.price)
+    for (sent, answer) in answered {
+        let ended = effects(answer).map_or(&[][..], |effects| &effects.own_offers);
+        ensure!(ended.is_empty(), "{} says that it has ended {ended:?}", sent.id);
+    }
+    for (at, id) in closed_by(CloseCause::SelfTrade, records) {
+        let Some(order) = world.sent.iter().find(|sent| sent.id == id) else { continue };
+        let Some(Order { limit: ours, .. }) = placed(order) else { continue };
+        let was_in_way = |other: &Sent| {
+            placed(other).is_some_and(|Order { limit: theirs, tif, .. }| {
+                (theirs.market, theirs.side) == (ours.market, ours.side.opposite())
+                    && ours.side.accepts(ours.price, theirs.price)
+                    && matches!(tif, TimeInForce::Gtc | TimeInForce::PostOnly)
+            }) && world.committed_at(at).is_none_or(|time| other.at <= time)
         };
-        let has_stopped = offer.act.signer.is_some()
-            && answer(offer).is_some_and(|answer| {
-                matches!(&answer.record, Record::Completed(it) if it.reason == Some(Reason::SelfTrade))
-            });
-        let explains = |other: &Sent| {
-            let Some(answer) = answer(other) else { return other.ended.is_none() };
-            let had_rested =
-                answer.resting() > 0 && world.committed_at(answer.at) <= world.committed_at(at);
-            // D18: a bid that its keeper has not ruled on in time is answered as saved.
-            let was_alone = answer.resting() > 0
-                && world
-                    .plan
-                    .during(other.at..other.ended.as_ref().map_or(world.now, |it| it.0))
-                    .may_part(&groups(world, other));
-            // A bid rests in its book before its own group can say so.
-            let has_stopped_it = has_stopped
-                && other.act.signer != offer.act.signer
-                && answer.resting() > 0
-                && offer.ended.as_ref().is_some_and(|(ended, _)| other.at < *ended);
-            had_rested || was_alone || has_stopped_it || !is_sound(world, &groups(world, other))
-        };
-        let own = world.sent.iter().filter(|other| other.act.owner == offer.act.owner);
-        let is_explained = own.filter(|other| limits(other).iter().any(crosses)).any(explains);
-        ensure!(is_explained, "no answer says that it cancelled {id}");
+        let mut own = world.sent.iter().filter(|other| other.act.owner == order.act.owner);
+        ensure!(own.any(was_in_way), "{id} has met no offer of its owner's");
     }
     Ok(())
 }

@@ -49,7 +49,7 @@ enum Row {
     DeadHeat(u8, u8),
 }
 
-const ROWS: [Row; 68] = {
+const ROWS: [Row; 65] = {
     use {Lie::*, Place::*, Reach::*, Row::*, Scene::*};
     [
         Honest,
@@ -87,7 +87,6 @@ const ROWS: [Row; 68] = {
         Trick(TipOff, FarSweep, Room),
         Trick(TipOffSelfTrading, FarSweep, Room),
         Trick(TipOff, LateStream, Room),
-        Trick(TipOff, OwnOffers, Room),
         Trick(TipOff, Replacement, Room),
         Trick(Jump, Replacement, Room),
         Trick(TipOff, Plain, Sites),
@@ -96,7 +95,6 @@ const ROWS: [Row; 68] = {
         Trick(TipOff, FarSweep, Sites),
         Trick(TipOffSelfTrading, FarSweep, Sites),
         Trick(TipOff, LateStream, Sites),
-        Trick(TipOff, OwnOffers, Sites),
         Trick(TipOff, Replacement, Sites),
         Trick(Jump, Replacement, Sites),
         Trick(JumpLate, Plain, Sites),
@@ -110,7 +108,6 @@ const ROWS: [Row; 68] = {
         Trick(TipOff, FarSweep, Fenced),
         Trick(TipOffSelfTrading, FarSweep, Fenced),
         Trick(TipOff, LateStream, Fenced),
-        Trick(TipOff, OwnOffers, Fenced),
         Trick(TipOff, Replacement, Fenced),
         Trick(Jump, Replacement, Fenced),
         Trick(TipOff, FarSweep, FencedRoom),

@@ -12,8 +12,6 @@ use harbourline_types::{
 /// The home of a far sweep, and the market in which that buys from the offering group.
 pub const THIRD: GroupId = GroupId(2);
 const THIRDS_MARKET: MarketId = MarketId(3);
-/// More than several fills can put out of an order's way (O6).
-const OWN_OFFERS: usize = 1_100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scene {
@@ -22,8 +20,6 @@ pub enum Scene {
     FarSweep,
     /// Its claim waits for a cross, which a stream that is over a second late cannot clear.
     LateStream,
-    /// It first meets many offers of its owner's.
-    OwnOffers,
     /// It replaces an offer, and so waits for that to close.
     Replacement,
 }
@@ -65,18 +61,6 @@ impl Races {
                 (at, Action::Sweep { legs: legs.into(), fee: None })
             }
             Scene::LateStream => (self.cross_unheard(at), order(sale, Ioc)),
-            Scene::OwnOffers => {
-                for _ in 0..OWN_OFFERS {
-                    self.call(
-                        start,
-                        (VICTIM, 0),
-                        order(limit(Side::Buy, 101), PostOnly),
-                        OFFERING,
-                        broker,
-                    );
-                }
-                (at, order(sale, Ioc))
-            }
             Scene::Replacement => {
                 let ask = order(limit(Side::Sell, 200), PostOnly);
                 let replaces = Some(self.call(start, (VICTIM, 0), ask, PAYING, broker));

@@ -8,7 +8,7 @@ use crate::entries::{Entry, Move};
 use crate::wire::{Id, Side};
 use std::collections::{BTreeSet, HashMap};
 
-/// An end, also by a self-trade, waits for its market's delay. An ask's also waits until every bid that the sender had placed before it heard
+/// An end waits for its market's delay. An ask's also waits until every bid that the sender had placed before it heard
 /// of that end is in the book, or for a fill's deadline.
 pub fn wait_their_turn(view: &View, tally: &mut Tally) {
     // For each market: its bids that are yet to be entered, by the sender's commit that placed them, and when it was last down.

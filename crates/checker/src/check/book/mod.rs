@@ -1,11 +1,11 @@
 //! Follows each market's book through its keeper's `Ran` records, so that checks can judge every step.
 //!
 //! It chooses nothing itself. The keeper says when each entry came and took effect, and the fills say what it picked.
-//! [`order`] holds those moments against the traders' own clock, [`picks`], [`hidden`] and [`ends`] judge what was done in them,
+//! [`order`] holds those moments against the traders' own clock, [`picks`], [`line`] and [`ends`] judge what was done in them,
 //! and [`waits`] how long they took to come.
 
 pub mod ends;
-pub mod hidden;
+pub mod line;
 pub mod order;
 pub mod picks;
 mod state;
@@ -104,12 +104,10 @@ fn run<'a>(
     later: &[&'a Move],
     judge: &mut impl FnMut(&Book<'a>, &Happening<'a, '_>),
 ) -> usize {
-    if let (Entry::Sweep(sweep), Some(Move::Swept { picks, own_offers })) =
-        (waiter.entry, later.first())
-    {
+    if let (Entry::Sweep(sweep), Some(Move::Swept { picks, .. })) = (waiter.entry, later.first()) {
         let picks = Vec::from_iter(picks.iter().map(|(_, pick)| *pick));
         judge(book, &Happening::Runs(&waiter, &picks));
-        book.tie(ticket, sweep, picks, own_offers);
+        book.tie(ticket, sweep, picks);
         return 1;
     }
     let taker = waiter.entry.placing().map(|order| order.party.order);

@@ -7,7 +7,7 @@ use crate::check::reads::Heights;
 use crate::check::view::{Act, View};
 use crate::check::{Tally, require};
 use crate::entries::{Entry, Move, Pick};
-use crate::wire::{Id, Limit, Reason, Record, Side, Tif};
+use crate::wire::{Id, Limit, Reason, Record, Side};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A pick names free lots of a live offer, at its price. So of any number of racers, only the first gets them.
@@ -49,9 +49,7 @@ pub fn none_passed(view: &View, tally: &mut Tally) {
 /// Of the offers that surely cross, the two whose later one has the earliest turn.
 fn first_cross<'a, 'b>(book: &'b Book<'a>) -> Option<[&'b Offer<'a>; 2]> {
     let is_free = |offer: &Offer, other: &Offer| {
-        book.left_through(offer.turn(), want_of(other), false, &[])
-            .iter()
-            .any(|it| it.0.id() == offer.id())
+        book.left_through(offer.turn(), want_of(other), &[]).any(|it| it.0.id() == offer.id())
     };
     let mut crossed = book.crossed();
     crossed.sort_by_key(|[_, newer]| newer.turn());
@@ -71,7 +69,13 @@ fn judge_picks(book: &Book, want: Want, is_sweep: bool, picks: &[Pick], tally: &
         return;
     };
     let turn = book.offer(want.id).map_or((u64::MAX, u64::MAX), Offer::turn);
-    let best = book.left_through(turn, want, is_sweep, picks).first().map(|it| it.0);
+    // A sweep picks behind what waiting entries want, but for no worse price unless it names its offers (D15).
+    let may_pass = |offer: &&Offer| {
+        is_sweep
+            && !book.waiters.is_empty()
+            && (!want.named.is_empty() || offer.priority.1 == last.priority.1)
+    };
+    let best = book.left_through(turn, want, picks).map(|it| it.0).find(|it| !may_pass(it));
     let passed = best.filter(|it| it.priority < last.priority).map(Offer::id);
     let (id, taken, at) = (want.id, last.id(), book.now.at);
     require!(tally, passed.is_none(), "{id:?} took {taken:?} at {at:?}, and passed {passed:?}");
@@ -99,26 +103,18 @@ pub fn gets_what_is_offered(view: &View, tally: &mut Tally) {
     follow(view, |book, happening| {
         let Happening::Runs(waiter, picks) = *happening else { return };
         let [want] = book.wants(waiter.entry)[..] else { return };
-        let is_barred = waiter.entry.placing().is_some_and(|order| {
-            let has_expired = order.expires_at.is_some_and(|time| time <= book.now.time);
-            order.tif == Tif::Gtc && has_expired
-                || book.stops_at_own(order)
-                || !book.is_sure_to_run(waiter.entry)
-        });
-        // An order may stop short of going far past hidden lots, which `hidden` judges.
-        let is_contended = view.acts.get(&want.id).is_some_and(Act::is_contended);
-        let is_tied = book
-            .ties
-            .values()
-            .flat_map(|it| &it.picks)
-            .any(|pick| book.offer(pick.maker).is_some_and(|it| want.meets(it)));
-        let is_stopped =
-            if waiter.entry.placing().is_some() { is_contended } else { is_tied || is_contended };
-        if book.is_blind || book.down.is_some() || is_barred || is_stopped {
+        let is_barred = match waiter.entry.placing() {
+            Some(order) => {
+                waiter.is_barred || book.has_expired(order) || !book.is_sure_to_run(waiter.entry)
+            }
+            // A sweep may die of its rivals, and then tries again (C5).
+            None => picks.is_empty() && !(book.waiters.is_empty() && book.ties.is_empty()),
+        };
+        if book.is_blind || book.down.is_some() || is_barred {
             return;
         }
         let got = lots_of(picks, None);
-        let offered = got + book.lots_left(want, matches!(waiter.entry, Entry::Sweep(_)), picks);
+        let offered = got + book.lots_left(want, picks);
         let is_due = !want.is_all_or_none || offered >= want.limit.lots;
         let due = if is_due { offered.min(want.limit.lots) } else { 0 };
         let (id, at) = (want.id, book.now.at);
@@ -135,7 +131,6 @@ pub fn gets_what_is_offered(view: &View, tally: &mut Tally) {
 /// One leg of an order that was told of too little, and the keeper's commits between its sending and its answer.
 struct Lack<'a> {
     want: Want<'a>,
-    is_sweep: bool,
     from: u64,
     to: u64,
 }
@@ -156,8 +151,8 @@ fn is_not_turned_away(view: &View, tally: &mut Tally) {
     follow(view, |book, _| {
         let (height, coming) = (book.now.at.height, lacks.entry(book.market).or_default());
         open.extend(std::iter::from_fn(|| coming.pop_if(|it| it.from < height)));
-        open.retain(|Lack { want, is_sweep, to, .. }| {
-            let offered = book.lots_left(*want, *is_sweep, &[]);
+        open.retain(|Lack { want, to, .. }| {
+            let offered = book.lots_left(*want, &[]);
             let enough = if want.is_all_or_none { want.limit.lots } else { 1 };
             if want.limit.market != book.market || book.is_blind || offered < enough {
                 unexplained.remove(&want.id);
@@ -186,7 +181,6 @@ fn lacks_of<'a>(view: &View, heights: &Heights, id: Id, act: &Act<'a>) -> Option
         let (owner, is_all_or_none) = (act.request.owner, act.is_all_or_none());
         Some(Lack {
             want: Want { id, owner, limit, named, is_all_or_none },
-            is_sweep: matches!(act.action, crate::wire::Action::Sweep { .. }),
             from: heights.before(keeper, act.sent_us()),
             to: heights.after(keeper, call.back_us)?,
         })

@@ -21,7 +21,7 @@ pub struct Offer<'a> {
     size: u64,
     pub picked: u64,
     spent: u64,
-    /// Unless the book may have ended it by itself, for an order of its owner's or as a post-only order (D8, D16).
+    /// Unless the book may have ended it by itself, as the newer side of a cross (D16).
     pub is_sure: bool,
 }
 
@@ -30,8 +30,14 @@ pub struct Waiter<'a> {
     pub ticket: Ticket,
     pub entry: &'a Entry,
     pub entered: When,
-    /// Whether the keeper says that it holds what it would take.
-    pub holds: bool,
+    /// The last question that had been answered by then.
+    pub heard: u64,
+    /// Whether it is an order that is ahead of all that came later.
+    pub has_turn: bool,
+    /// Whether it has given that up to wait for an offer of its owner's to end (D8).
+    pub has_yielded: bool,
+    /// Whether the keeper says that it may not take (D12, D24).
+    pub is_barred: bool,
 }
 
 /// What a sweep that has not ended has picked.
@@ -39,7 +45,6 @@ pub struct Tie<'a> {
     pub sweep: &'a Sweeping,
     pub picks: Vec<Pick>,
     pub since: When,
-    own_offers: &'a [Id],
 }
 
 /// What an order, or one leg of a sweep, asks of the book.
@@ -63,10 +68,6 @@ pub struct Book<'a> {
     expiries: BTreeSet<(u64, Id)>,
     pub waiters: BTreeMap<Ticket, Waiter<'a>>,
     pub ties: BTreeMap<Ticket, Tie<'a>>,
-    /// The offers that are set aside, and whose end the sender has agreed to (D8).
-    displaced: BTreeSet<Id>,
-    /// Those that had their fence and delay before that word came, and are back until it does.
-    restored: BTreeSet<Id>,
     fills: HashMap<FillId, (Id, &'a [Pick])>,
     pub down: Option<Reason>,
     /// When a bid last ran while it was up. None that follows counts as earlier (D16).
@@ -126,8 +127,7 @@ impl<'a> Book<'a> {
     pub fn new(view: &'a View, market: u64) -> Self {
         let terms = view.genesis.market(market);
         let at = crate::wire::Ref { group: terms.base, height: 0, index: 0 };
-        let (offers, places, expiries, waiters, ties, displaced, restored, fills) =
-            Default::default();
+        let (offers, places, expiries, waiters, ties, fills) = Default::default();
         Self {
             view,
             market,
@@ -139,8 +139,6 @@ impl<'a> Book<'a> {
             expiries,
             waiters,
             ties,
-            displaced,
-            restored,
             fills,
             down: None,
             last_bid_at: 0,
@@ -178,12 +176,7 @@ impl<'a> Book<'a> {
                         && scope.covers(it.order.serial)
                 }))
             }
-            Entry::Restore { offer, .. } if self.displaced.contains(&offer) => {
-                Vec::from_iter(self.offer(offer))
-            }
-            Entry::Displace { offer, .. } if self.restored.contains(&offer) => {
-                Vec::from_iter(self.offer(offer))
-            }
+            _ if self.refuses_edit(end.entry).is_some() => Vec::new(),
             ref entry => Vec::from_iter(entry.target().and_then(|id| self.offer(id))),
         }
     }
@@ -248,20 +241,17 @@ impl<'a> Book<'a> {
         if waiter.ticket.side == Side::Buy && placed.is_some() && self.down.is_none() {
             self.last_bid_at = self.now.time;
         }
-        if !matches!(entry, Entry::Sweep(_)) && self.down.is_none() && !self.has_delay() {
-            self.wants(entry).into_iter().for_each(|want| self.doubt_own(want, picks));
-        }
+        let refusal = self.refuses_edit(entry);
+        let obstacle = placed.and_then(|(order, (lots, _))| {
+            self.ends_at(order, picks, waiter.is_barred).filter(|_| lots_of(picks, None) < lots)
+        });
         match *entry {
             Entry::Reduce { order, lots, .. }
                 if self.offer(order).is_some_and(|it| !it.is_ended_by(lots)) =>
             {
                 self.offer_mut(order).into_iter().for_each(|it| it.size = it.size.min(lots));
             }
-            Entry::Restore { offer, .. } if self.displaced.remove(&offer) => self.remove(offer),
-            Entry::Restore { offer, .. } => {
-                self.offer_mut(offer).into_iter().for_each(|it| it.is_sure = true);
-                self.restored.insert(offer);
-            }
+            Entry::Replace { old, .. } if refusal == Some(false) => self.doubt(&[old]),
             _ => {
                 let ended = Vec::from_iter(self.covered(waiter).into_iter().map(Offer::id));
                 ended.into_iter().for_each(|id| self.remove(id));
@@ -269,12 +259,13 @@ impl<'a> Book<'a> {
         }
         if let Some((order, (lots @ 1.., counted))) = placed
             && self.may_rest(order)
+            && obstacle != Some(true)
         {
             let (id, side) = (order.party.order, order.limit.side);
             let priority = (side, rank(side, order.limit.price), self.now.step);
             let (size, picked, spent) = (lots + counted, counted, counted);
             let is_sure = was_sure
-                && !self.stops_at_own(order)
+                && obstacle.is_none()
                 && !self.view.acts.get(&id).is_some_and(|it| it.is_contended());
             let date = order.date.max(if side == Side::Buy { self.last_bid_at } else { 0 });
             let date = self.down.map_or(self.now.time, |_| date.min(self.now.time));
@@ -297,41 +288,41 @@ impl<'a> Book<'a> {
     fn may_rest(&self, order: &Placing) -> bool {
         matches!(order.tif, Tif::Gtc | Tif::PostOnly)
             && order.named.is_none()
-            && order.expires_at.is_none_or(|time| time > self.now.time)
+            && !self.has_expired(order)
     }
 
-    /// Whether a granted key signed it, and it may have met an offer that the key cannot end (D8).
-    pub fn stops_at_own(&self, order: &Placing) -> bool {
-        let by_key =
-            self.view.acts.get(&order.party.order).is_some_and(|it| it.request.signer.is_some());
-        let other = self.side(order.limit.side.opposite());
-        let mut crossing = other.take_while(|it| crosses(it.order.limit, order.limit));
-        by_key && crossing.any(|it| it.owner() == order.party.owner)
+    pub fn has_expired(&self, order: &Placing) -> bool {
+        order.expires_at.is_some_and(|time| time <= self.now.time)
     }
 
-    /// Whether an order could surely wait for a holder: there is room, and it lives long enough to hold (D12, D24).
-    pub fn can_await_holder(&self, order: &Placing) -> bool {
-        let rests = matches!(order.tif, Tif::Gtc | Tif::PostOnly) && order.named.is_none();
-        let is_brief = rests && order.expires_at.is_some_and(|time| time < self.now.time + 4_500);
-        self.waiters.len() < 1024 && !is_brief && !self.is_blind && self.down.is_none()
+    pub fn is_tied(&self, offer: &Offer) -> bool {
+        self.ties.values().any(|tie| lots_of(&tie.picks, Some(offer.id())) > 0)
     }
 
-    /// In such a market others can take an offer that its owner has passed, until it closes (D8).
-    pub fn has_delay(&self) -> bool {
-        self.view.genesis.cancel_delay(self.market) > 0
-    }
-
-    /// An order sets aside its owner's offers that lie before its last pick, or all that it meets if it comes up short.
-    fn doubt_own(&mut self, want: Want, picks: &[Pick]) {
-        let is_short = lots_of(picks, None) < want.limit.lots;
-        let last = picks.iter().filter_map(|it| self.places.get(&it.maker)).max().copied();
-        let is_in_way = |it: &&Offer| {
-            it.owner() == want.owner
-                && it.free() > 0
-                && (is_short && !want.is_all_or_none || Some(it.priority) < last)
+    /// If an order that has lots left after `picks` may end and not rest, says whether that is sure. It ends at an
+    /// offer of its owner's, at a sweep's picks, or at any offer if it may not take (D8, D12, D15).
+    fn ends_at(&self, order: &Placing, picks: &[Pick], is_barred: bool) -> Option<bool> {
+        let may_take = order.tif != Tif::PostOnly && !is_barred;
+        let is_obstacle = |offer: &&Offer| {
+            let is_free = offer.free() > lots_of(picks, Some(offer.id()));
+            self.is_tied(offer) || is_free && (!may_take || offer.owner() == order.party.owner)
         };
-        let own = Vec::from_iter(self.within(want).filter(is_in_way).map(Offer::id));
-        self.doubt(&own);
+        let obstacles = self.within(Want::of(order)).filter(is_obstacle);
+        obstacles.filter(|_| self.down.is_none()).map(|it| it.is_sure && !self.is_blind).max()
+    }
+
+    /// The same for a post-only edit that would take, which leaves its old offer as it is (D12).
+    fn refuses_edit(&self, entry: &Entry) -> Option<bool> {
+        let Entry::Replace { old, ref order, counts_picks, most_picked } = *entry else {
+            return None;
+        };
+        let old = self.offer(old).filter(|old| old.free() > 0 && old.picked <= most_picked)?;
+        let may_be_placed = order.tif == Tif::PostOnly
+            && self.down.is_none()
+            && !self.has_expired(order)
+            && !(counts_picks && order.limit.lots <= old.picked);
+        let free = self.within(Want::of(order)).filter(|it| may_be_placed && it.free() > 0);
+        free.map(|it| it.is_sure && !self.is_blind).max()
     }
 
     fn doubt(&mut self, offers: &[Id]) {
@@ -352,16 +343,12 @@ impl<'a> Book<'a> {
         pairs.collect()
     }
 
-    /// A cross may end an order with no pick: a newer one that is post-only, or one of an owner's two (D16).
+    /// A cross may end its newer order with no pick, if that is post-only or both are one owner's (D16).
     pub(super) fn doubt_crosses(&mut self) {
-        let ended = self.crossed().into_iter().filter_map(|[older, newer]| {
-            let is_own = older.owner() == newer.owner();
-            match newer.order.tif == Tif::PostOnly || is_own && self.stops_at_own(newer.order) {
-                true => Some([newer.id()].into_iter().chain(is_own.then(|| older.id())).collect()),
-                false => is_own.then(|| vec![older.id()]),
-            }
-        });
-        let ended: Vec<Id> = ended.collect::<Vec<Vec<_>>>().concat();
+        let ends = |[older, newer]: &[&Offer; 2]| {
+            newer.order.tif == Tif::PostOnly || older.owner() == newer.owner()
+        };
+        let ended = Vec::from_iter(self.crossed().into_iter().filter(ends).map(|it| it[1].id()));
         self.doubt(&ended);
     }
 
@@ -387,15 +374,9 @@ impl<'a> Book<'a> {
         self.fills.insert(fill, (taker, picks));
     }
 
-    pub(super) fn tie(
-        &mut self,
-        ticket: Ticket,
-        sweep: &'a Sweeping,
-        picks: Vec<Pick>,
-        own_offers: &'a [Id],
-    ) {
+    pub(super) fn tie(&mut self, ticket: Ticket, sweep: &'a Sweeping, picks: Vec<Pick>) {
         picks.iter().for_each(|pick| self.pick(pick.maker, pick.lots));
-        self.ties.insert(ticket, Tie { sweep, picks, since: self.now, own_offers });
+        self.ties.insert(ticket, Tie { sweep, picks, since: self.now });
     }
 
     fn end_fill(&mut self, fill: FillId) {
@@ -413,25 +394,22 @@ impl<'a> Book<'a> {
 
     fn end_sweep(&mut self, ticket: Ticket, has_settled: bool) {
         self.waiters.remove(&ticket);
-        let Some(Tie { picks, own_offers, .. }) = self.ties.remove(&ticket) else { return };
+        let Some(Tie { picks, .. }) = self.ties.remove(&ticket) else { return };
         for pick in picks {
             self.unpick(pick.maker, pick.lots, if has_settled { pick.lots } else { 0 });
         }
-        own_offers.iter().filter(|_| has_settled).for_each(|id| self.doubt(&[*id]));
     }
 
     /// A move that runs no entry and states no pick.
     pub(super) fn apply(&mut self, made: &'a Move) {
         match *made {
             Move::Entered(ticket, ref entry) => {
-                match *entry {
-                    Entry::Displace { offer, .. } => _ = self.displaced.insert(offer),
-                    // One that is passed again has its fence and delay again.
-                    Entry::Restore { offer, .. } => _ = self.restored.remove(&offer),
-                    _ => {}
-                }
-                self.waiters
-                    .insert(ticket, Waiter { ticket, entry, entered: self.now, holds: false });
+                let (entered, heard) = (self.now, self.heard);
+                let (has_turn, has_yielded, is_barred) =
+                    (matches!(entry, Entry::Place { .. }), false, false);
+                let waiter =
+                    Waiter { ticket, entry, entered, heard, has_turn, has_yielded, is_barred };
+                self.waiters.insert(ticket, waiter);
             }
             Move::Bound { .. } => self.is_blind = true,
             Move::Unbound => self.is_blind = false,
@@ -439,70 +417,52 @@ impl<'a> Book<'a> {
             Move::SweepEnded { ticket, has_settled } => self.end_sweep(ticket, has_settled),
             Move::Down(reason) => self.down = Some(reason),
             Move::Up => self.down = None,
-            Move::Waits { ticket, holds } => {
-                self.waiters.get_mut(&ticket).into_iter().for_each(|it| it.holds = holds)
+            Move::Waits { ticket, holds } => self.note_wait(ticket, holds),
+            Move::Barred(ticket) => {
+                self.waiters.get_mut(&ticket).into_iter().for_each(|it| it.is_barred = true)
             }
             Move::Heard(question) => self.heard = question,
             Move::Released(_) | Move::Swept { .. } | Move::Uncrosses => {}
         }
     }
 
-    /// The most that other entries which wait may keep from `want`: what orders hold, and for a sweep also what other
-    /// sweeps wait for (D12, D15). The choosiest come first.
-    pub fn rivals(&self, want: Want, is_sweep: bool) -> Vec<Want<'a>> {
-        let waiting = self
-            .waiters
-            .values()
-            .filter(|it| it.holds || is_sweep && matches!(it.entry, Entry::Sweep(_)));
-        // A replacement holds what it would have had on arrival, and its old offer may have traded since.
-        let as_signed = |entry: &'a Entry| {
-            let lots = entry.placing().map(|it| it.limit.lots);
-            let grow = move |it: Want<'a>| Want {
-                limit: Limit { lots: lots.unwrap_or(it.limit.lots), ..it.limit },
-                ..it
-            };
-            self.wants(entry).into_iter().map(grow)
+    /// A plain order gives up its turn only for an offer of its owner's.
+    fn note_wait(&mut self, ticket: Ticket, has_turn: bool) {
+        let Some(order) = self.waiters.get(&ticket).and_then(|it| it.entry.placing()) else {
+            return;
         };
-        let mut rivals = Vec::from_iter(
-            waiting.flat_map(|it| as_signed(it.entry)).filter(|it| it.id != want.id),
-        );
-        rivals.sort_by_key(|it| {
-            (it.named.is_empty(), rank(it.limit.side.opposite(), it.limit.price))
-        });
-        rivals
+        let meets_own = self.within(Want::of(order)).any(|it| it.owner() == order.party.owner);
+        let waiter = self.waiters.get_mut(&ticket).expect("it was just there");
+        waiter.has_turn = has_turn || !meets_own && !waiter.entry.is_end();
+        waiter.has_yielded |= !has_turn && meets_own;
     }
 
-    /// The lots of others' that `want` could surely have had beside its `picks`, best first.
-    pub fn left_for(&self, want: Want, is_sweep: bool, picks: &[Pick]) -> Vec<(&Offer<'a>, u64)> {
-        self.left_through((u64::MAX, u64::MAX), want, is_sweep, picks)
-    }
-
-    /// The same among the offers up to one turn. Where offers cross, an edit holds in its turn, and so no later ones (D12).
+    /// The offers up to one turn that surely have lots left for `want` beside its `picks`, best first.
     pub fn left_through(
         &self,
         turn: (u64, u64),
         want: Want,
-        is_sweep: bool,
         picks: &[Pick],
-    ) -> Vec<(&Offer<'a>, u64)> {
-        let mut rivals = self.rivals(want, is_sweep);
-        let sure = self
-            .within(want)
-            .filter(|it| it.is_sure && it.owner() != want.owner && it.turn() <= turn);
-        let mut unheld = |offer: &Offer| {
-            let mut left = offer.free().saturating_sub(lots_of(picks, Some(offer.id())));
-            for rival in rivals.iter_mut().filter(|it| it.meets(offer)) {
-                let held = rival.limit.lots.min(left);
-                (rival.limit.lots, left) = (rival.limit.lots - held, left - held);
-            }
-            left
-        };
-        sure.map(|offer| (offer, unheld(offer))).filter(|it| it.1 > 0).collect()
+    ) -> impl Iterator<Item = (&Offer<'a>, u64)> {
+        let sure = self.within(want).filter(move |it| it.is_sure && it.turn() <= turn);
+        let left = sure.map(|it| (it, it.free().saturating_sub(lots_of(picks, Some(it.id())))));
+        left.filter(|it| it.1 > 0)
     }
 
-    /// Their sum.
-    pub fn lots_left(&self, want: Want, is_sweep: bool, picks: &[Pick]) -> u64 {
-        self.left_for(want, is_sweep, picks).iter().map(|it| it.1).sum()
+    /// The offer that `want` may not go past: its owner's, or one that a sweep has picked lots of (D8, D15).
+    pub fn last_for(&self, want: Want) -> Option<Priority> {
+        let stops = |it: &&Offer| it.owner() == want.owner && it.free() > 0 || self.is_tied(it);
+        self.within(want).find(stops).map(|it| it.priority)
+    }
+
+    /// The lots that it could surely have had beside its `picks`.
+    pub fn lots_left(&self, want: Want, picks: &[Pick]) -> u64 {
+        let last = self.last_for(want);
+        let left = self.left_through((u64::MAX, u64::MAX), want, picks);
+        let reached = left.take_while(|(it, _)| {
+            it.owner() != want.owner && last.is_none_or(|last| it.priority <= last)
+        });
+        reached.map(|it| it.1).sum()
     }
 }
 

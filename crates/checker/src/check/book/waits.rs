@@ -1,12 +1,10 @@
 //! Nothing waits in a book without cause, and no sweeps wait for each other in a ring (D10, D15, C5).
 
-use super::hidden::is_far_past;
-use super::state::Offer;
 use super::{Book, Happening, Waiter, Want, follow, longest_tie};
 use crate::check::view::View;
 use crate::check::{Tally, require};
-use crate::entries::{Entry, Move, Ticket};
-use crate::wire::{Key, Side, Tif};
+use crate::entries::{Entry, Ticket};
+use crate::wire::{Key, Side};
 use std::collections::{BTreeMap, BTreeSet};
 
 fn owner_of(view: &View, entry: &Entry) -> Option<Key> {
@@ -16,8 +14,8 @@ fn owner_of(view: &View, entry: &Entry) -> Option<Key> {
             Some(order.party.owner)
         }
         Entry::End { order, .. } | Entry::Reduce { order, .. } => of(order),
-        Entry::Displace { offer, .. } | Entry::Restore { offer, .. } => of(offer),
-        Entry::Stop { owner, .. } | Entry::Revoked { owner, .. } => Some(owner),
+        Entry::Stop { owner, .. } => Some(owner),
+        Entry::Revoked { .. } | Entry::Displace { .. } | Entry::Restore { .. } => None,
         Entry::Sweep(ref sweep) => Some(sweep.party.owner),
     }
 }
@@ -26,29 +24,18 @@ fn owner_of(view: &View, entry: &Entry) -> Option<Key> {
 pub fn have_causes(view: &View, tally: &mut Tally) {
     // The last commit in which each had something else to wait for.
     let mut held_up = BTreeMap::<(u64, Ticket), u64>::new();
-    let (mut starved, mut delayed) = (BTreeSet::new(), BTreeSet::new());
-    let mut holders = BTreeMap::<_, Vec<Ticket>>::new();
     follow(view, |book, happening| {
-        if let Happening::Moves(&Move::Waits { ticket, .. }) = *happening
-            && let Some(waiter) = book.waiters.get(&ticket)
-        {
-            starved.extend(gets_nothing(book, waiter).then_some((book.market, ticket)));
-            holders.entry((book.market, ticket)).or_default().extend(better_holders(book, waiter));
-        }
         let running = if let Happening::Runs(waiter, _) = *happening { Some(waiter) } else { None };
         for waiter in book.waiters.values().chain(running) {
-            let mut others =
+            let others =
                 book.waiters.values().chain(running).filter(|it| it.ticket != waiter.ticket);
-            if passes_own_offer(book, waiter) {
-                delayed.insert((book.market, waiter.ticket));
-            }
-            let is_starved = starved.contains(&(book.market, waiter.ticket));
-            let holders = holders.get(&(book.market, waiter.ticket)).map_or(&[][..], Vec::as_slice);
-            if others.any(|other| {
-                holders.contains(&other.ticket) || may_wait_for(book, waiter, is_starved, other)
-            }) {
-                held_up.insert((book.market, waiter.ticket), book.now.at.height);
-            }
+            // A scan that a commit has had no room for is made in the next.
+            let until = |other| match may_wait_for(book, waiter, other) {
+                true => book.now.at.height + 1,
+                false => own_turn(book, waiter).saturating_add(1),
+            };
+            let known = held_up.entry((book.market, waiter.ticket)).or_default();
+            *known = others.map(until).fold(*known, u64::max);
             if let Some(since) = last_tie(book, waiter) {
                 // A sweep's time counts from its own arrival (C5).
                 let since =
@@ -61,12 +48,7 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
         let Some(waiter) = running else { return };
         let held_up = held_up.remove(&(book.market, waiter.ticket)).unwrap_or_default();
         let (entry, from, at) = (waiter.entry, waiter.entered.at, book.now.at);
-        let delay = delayed
-            .remove(&(book.market, waiter.ticket))
-            .then(|| view.genesis.cancel_delay(book.market));
-        let delayed =
-            delay.map_or(0, |ms| view.timeline.height_after(book.keeper, waiter.entered.time + ms));
-        let due = own_turn(book, waiter).max(held_up).max(delayed);
+        let due = own_turn(book, waiter).max(held_up);
         require!(
             tally,
             at.height <= due,
@@ -86,43 +68,6 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
             );
         }
     });
-}
-
-/// Whether it never rests, and would now come away with nothing.
-fn gets_nothing<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> bool {
-    let never_rests =
-        waiter.entry.placing().is_some_and(|it| matches!(it.tif, Tif::Ioc | Tif::Fok));
-    let lacks = |want: Want| {
-        book.lots_left(want, false, &[]) < if want.is_all_or_none { want.limit.lots } else { 1 }
-    };
-    never_rests && book.wants(waiter.entry).into_iter().any(lacks)
-}
-
-/// The earlier waiters that may hold lots which would give it a better price or more lots, and the plain orders that may
-/// hold some as good as its worst (D12).
-fn better_holders<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Vec<Ticket> {
-    let Some(want) = waiter.entry.placing().map(Want::of) else { return Vec::new() };
-    let free = book.left_for(want, false, &[]);
-    let is_missed = |offer: &Offer, is_plain: bool| {
-        let rank = offer.priority.1;
-        let ahead =
-            free.iter().filter(|it| it.0.priority.1 < rank || !is_plain && it.0.priority.1 == rank);
-        ahead.map(|it| it.1).sum::<u64>() < want.limit.lots
-    };
-    let may_hold = |other: &&Waiter<'a>| {
-        let Some(theirs) = other.entry.placing().filter(|_| other.holds) else { return false };
-        let mut missed = book.within(want).take_while(|it| is_missed(it, !other.entry.is_end()));
-        other.entered.step < waiter.entered.step && missed.any(|it| Want::of(theirs).meets(it))
-    };
-    book.waiters.values().filter(may_hold).map(|it| it.ticket).collect()
-}
-
-/// Such a sweep ends that offer if it settles, and so first waits for the market's delay (D8).
-fn passes_own_offer<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> bool {
-    let meets_own = |want: Want| book.within(want).any(|it| it.owner() == want.owner);
-    matches!(waiter.entry, Entry::Sweep(_))
-        && book.has_delay()
-        && book.wants(waiter.entry).into_iter().any(meets_own)
 }
 
 fn is_alone(entry: &Entry) -> bool {
@@ -151,36 +96,40 @@ fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
     })
 }
 
-/// One owner's entries may wait for each other. Any other waits only for an order or sweep that wants an offer of its
-/// owner's, or one that it cannot pass: a sweep or an order that would get nothing for any that it wants,
-/// and another order for one far from its limit.
-fn may_wait_for<'a>(
-    book: &Book<'a>,
-    waiter: &Waiter<'a>,
-    is_starved: bool,
-    other: &Waiter<'a>,
-) -> bool {
+/// What an entry may read of the other side, even if it is post-only or has lost its old offer.
+fn reads<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Vec<Want<'a>> {
+    waiter.entry.placing().map_or_else(|| book.wants(waiter.entry), |it| vec![Want::of(it)])
+}
+
+/// One owner's entries may wait for each other. Any other two do so only if both may touch the offers of one side.
+fn may_wait_for<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>) -> bool {
     let owner = owner_of(book.view, waiter.entry);
-    let cannot_pass = |offer| match waiter.entry.placing() {
-        Some(order) => {
-            Want::of(order).meets(offer)
-                && (is_starved || order.named.is_some() || is_far_past(offer, order.limit.price))
-        }
-        None => book.wants(waiter.entry).iter().any(|it| it.meets(offer)),
+    let (ours, theirs) = (reads(book, waiter), reads(book, other));
+    let crosses = |want: &&Want| book.within(**want).next().is_some();
+    let meets_other = |want: &Want| {
+        theirs.iter().any(|it| it.limit.side == want.limit.side)
+            || other.entry.is_end() && other.ticket.side != want.limit.side
     };
     // The order that it ends may have expired since.
     let ended =
         waiter.entry.target().and_then(|id| Some((id, book.view.acts.get(&id)?.resting()?.limit)));
+    // An order that meets an offer which a stop may end counts as touching all of that side.
+    let is_stop = |it: &Waiter| {
+        matches!(it.entry, Entry::Stop { .. }) && it.ticket.side == waiter.ticket.side
+    };
+    let is_ended_under = |want: &Want| {
+        ended.is_some_and(|(id, limit)| want.would_meet(id, limit))
+            || book.within(*want).any(|offer| Some(offer.owner()) == owner)
+            || want.limit.side != waiter.ticket.side && book.waiters.values().any(is_stop)
+    };
     owner == owner_of(book.view, other.entry)
-        || book.wants(other.entry).into_iter().any(|want| {
-            ended.is_some_and(|(id, limit)| want.would_meet(id, limit))
-                || book.within(want).any(|offer| Some(offer.owner()) == owner || cannot_pass(offer))
-        })
+        || ours.iter().filter(|it| waiter.has_yielded || crosses(it)).any(meets_other)
+        || waiter.entry.is_end() && theirs.iter().any(is_ended_under)
 }
 
 /// When a sweep last picked something that it wants, or the order that it changes.
 fn last_tie<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Option<u64> {
-    let wants = waiter.entry.placing().map_or(book.wants(waiter.entry), |it| vec![Want::of(it)]);
+    let wants = reads(book, waiter);
     let changed = waiter.entry.target().filter(|_| !matches!(waiter.entry, Entry::End { .. }));
     let concerns = |id| {
         Some(id) == changed
@@ -193,20 +142,16 @@ fn last_tie<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Option<u64> {
         .max()
 }
 
-/// A sweep that may have picked elsewhere begins to wait only behind a younger one, so no ring can form.
+/// A sweep that may have picked elsewhere begins to wait only behind a younger one or an entry in the line, so no ring can form.
 pub fn no_deadlock(view: &View, tally: &mut Tally) {
     let mut waiting = BTreeSet::new();
     follow(view, |book, happening| {
-        let is_last =
-            matches!(happening, Happening::Pauses | Happening::Moves(Move::SweepEnded { .. }));
+        let is_last = matches!(happening, Happening::Pauses);
         for waiter in book.waiters.values().filter(|_| is_last) {
             let Entry::Sweep(sweep) = waiter.entry else { continue };
-            if !sweep.is_alone
-                && !passes_own_offer(book, waiter)
-                && waiting.insert((book.market, waiter.ticket))
-            {
-                let is_younger =
-                    book.ties.values().any(|it| it.sweep.escrowed_at >= sweep.escrowed_at);
+            if !sweep.is_alone && waiting.insert((book.market, waiter.ticket)) {
+                let is_younger = book.waiters.len() > 1
+                    || book.ties.values().any(|it| it.sweep.escrowed_at >= sweep.escrowed_at);
                 let (fill, at) = (sweep.fill, book.now.at);
                 require!(
                     tally,

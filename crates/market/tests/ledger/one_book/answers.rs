@@ -211,25 +211,12 @@ fn a_large_order_has_its_fills_side_by_side_and_an_ioc_of_many_is_answered_by_to
 }
 
 #[test]
-fn an_answer_lists_the_own_offers_that_its_order_ended() {
+fn a_gone_offer_never_excludes_a_take_that_had_it() {
     for side in SIDES {
-        let mut s = script(2, 1);
-        let own = s.rest(0, limit(side.opposite(), 100, 1));
-        let order = s.place(0, limit(side, 100, 1), Gtc);
-        s.finish();
-        let answer = Client::of(&s).answer(order);
-        assert_eq!((answer.resting(), &answer.facts.own_offers_ending[..]), (1, &[own][..]));
-        assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
-    }
-}
-
-#[test]
-fn a_gone_offer_never_excludes_a_take_that_had_it_or_ended_it() {
-    for (side, taker) in SIDES.into_iter().flat_map(|side| [(side, 0), (side, 1)]) {
         let mut s = script(2, 2);
         let offer = s.rest(0, limit(side.opposite(), 100, 1));
-        let take = s.take(taker, limit(side, 100, 1), offer);
-        assert_eq!(s.outcome(take), Ok(taker));
+        let take = s.take(1, limit(side, 100, 1), offer);
+        assert_eq!(s.outcome(take), Ok(1));
         s.finish();
         let mut gone = s.records(offer.group).flat_map(|record| record.gone_offers(offer.group));
         assert!(gone.any(|gone| gone.offer == offer && !gone.excludes(take.admit_by)));
@@ -331,46 +318,6 @@ fn a_refused_ioc_does_not_end_a_later_offer_of_its_owners_when_a_partition_heals
     assert_eq!(s.closed(ask), None);
 }
 
-/// Its sender gives up with no word of what the keeper has done (D8, D18, O10).
-#[test]
-fn a_bid_that_is_cut_off_from_its_keeper_ends_an_own_offer_only_if_its_answer_lists_that() {
-    let mut refusals = 0;
-    for (lead, way) in (0..4 * HOP).flat_map(|lead| (0..3).map(move |way| (lead, way))) {
-        let mut s = script(5, 2);
-        let own = s.rest(0, sell(100, 1));
-        (way > 0).then(|| s.rest(1, sell(101, 1)));
-        let bid = s.place(0, buy(101, 1), if way == 2 { Fok } else { Ioc });
-        s.run_for(lead);
-        s.cut.insert(BASE);
-        refusals += usize::from(s.outcome(bid).is_err());
-        s.finish();
-        let lists =
-            |record: &Record| matches!(record, Record::Effects(all) if all.own_offers == [own]);
-        let is_listed = s.records(QUOTE).any(lists);
-        assert_eq!(
-            s.closed(own),
-            is_listed.then_some((CloseCause::SelfTrade, 0, 1)),
-            "{lead} {way}"
-        );
-        let take = s.take(1, buy(100, 1), own);
-        assert_eq!(s.outcome(take).is_ok(), !is_listed, "{lead} {way}");
-    }
-    assert!((1..12 * HOP as usize).contains(&refusals));
-}
-
-#[test]
-fn what_follows_a_bids_answer_finds_the_ask_that_it_lists_closed() {
-    let mut s = script(2, 2);
-    s.rest(0, sell(100, FUNDS / 10));
-    let bid = s.place(0, buy(100, 1), Ioc);
-    s.run_for(2 * HOP + 1);
-    let transfer = s.act(0, BASE, Action::Transfer { to: account(1), amount: FUNDS });
-    let open = s.read(BASE, Query::OpenOrders { owner: account(0), after: None, limit: 9 });
-    assert_eq!(open, Reading::OpenOrders(Vec::new()));
-    assert_eq!([bid, transfer].map(|id| s.outcome(id)), [Ok(0); 2]);
-    s.finish();
-}
-
 #[test]
 fn an_answer_counts_only_the_trades_that_it_lists() {
     for (side, lead) in
@@ -405,17 +352,4 @@ fn a_take_of_a_bid_of_another_market_is_told_so() {
     let bid = s.rest(0, on(1, buy(100, 1)));
     let take = s.take(1, on(2, sell(100, 1)), bid);
     assert_eq!(s.outcome(take), Err(Reason::WrongOffer), "it is still there");
-}
-
-#[test]
-fn a_fok_that_ends_an_own_offer_and_loses_its_fill_completes_with_nothing() {
-    let mut s = script(4, 2);
-    let own = s.rest(0, buy(101, 1));
-    s.rest(1, buy(100, 1));
-    s.cut.insert(QUOTE);
-    let fok = s.place(0, sell(100, 1), Fok);
-    assert_eq!(completed(&mut s, fok).reason, Some(Reason::FillAborted));
-    s.finish();
-    let facts = Client::of(&s).answer(fok).facts;
-    assert_eq!((facts.status(), facts.own_offers_ending), ("unfilled", vec![own]));
 }

@@ -175,38 +175,6 @@ fn self_trade() -> Script {
     s
 }
 
-#[test]
-fn an_ask_is_ended_by_a_bid_whose_answer_leaves_it_out() {
-    let mut s = self_trade();
-    sign_anew(&mut s, QUOTE, |_, record| {
-        if let Record::Effects(effects) = record {
-            effects.own_offers.clear();
-        }
-    });
-    assert_found(s.audit(), "leaves it out");
-}
-
-#[test]
-fn an_offer_is_set_aside_and_left_there() {
-    let mut s = Script::on(with_delay((5, 3), FENCED), Conditions::CALM, 1);
-    let ask = s.rest(0, sell(100, 1));
-    s.place(0, buy(100, 1), Ioc);
-    s.run_for(7);
-    s.apart.insert((BASE, QUOTE));
-    s.run_for(6_000);
-    s.finish();
-    assert_eq!(s.closed(ask), None);
-    let mut ticket = None;
-    edit_moves(&mut s, |moves| {
-        moves.retain(|next| match next {
-            Move::Entered(its, Entry::Restore { .. }) => ticket.replace(*its).is_some(),
-            Move::Released(its) => Some(*its) != ticket,
-            _ => true,
-        })
-    });
-    assert_found(s.audit(), "left there");
-}
-
 /// A bid rests and is cancelled, between two others.
 fn bids() -> Script {
     let mut s = script(FENCED);
@@ -369,7 +337,12 @@ fn an_ask_is_closed_while_its_end_still_waits() {
 #[test]
 fn an_order_is_kept_waiting_for_nothing() {
     let mut s = bids();
-    edit_moves(&mut s, |moves| moves.retain(|next| !matches!(next, Move::Released(_))));
+    edit_moves(&mut s, |moves| {
+        if let Some(at) = moves.iter().position(|next| matches!(next, Move::Released(_))) {
+            let Move::Released(ticket) = moves[at] else { unreachable!() };
+            moves.insert(at, Move::Waits { ticket, holds: true });
+        }
+    });
     assert_found(s.audit(), "waits for nothing");
 }
 
@@ -455,4 +428,59 @@ fn an_upgrade_ends_an_offer_that_no_order_has_passed() {
         s.run_for(3_000);
         assert_found(s.audit(), "no order has passed it");
     }
+}
+
+/// An edit would take the only ask, and waits for its delay. So does what `follows` it.
+fn behind_an_edit(follows: impl Fn(&mut Script, ActionId)) -> Script {
+    let mut s = script(200);
+    let (ask, old) = (s.rest(0, sell(100, 1)), s.rest(1, buy(90, 1)));
+    s.order(1, Order { replaces: Some(old), ..Order::new(buy(100, 1), Gtc) });
+    s.run_for(5);
+    follows(&mut s, ask);
+    s.finish();
+    s
+}
+
+/// Has the last of the entries that one commit released go first.
+fn release_the_last_first(s: &mut Script) {
+    edit_moves(s, |moves| {
+        let released = moves.iter().enumerate().filter(|it| matches!(it.1, Move::Released(_)));
+        if let [first, .., last] = Vec::from_iter(released.map(|it| it.0))[..] {
+            moves.swap(first, last);
+        }
+    });
+}
+
+#[test]
+fn an_order_takes_what_an_earlier_edit_waits_for() {
+    let mut s = behind_an_edit(|s, _| _ = s.place(2, buy(100, 1), Ioc));
+    release_the_last_first(&mut s);
+    assert_found(s.audit(), "takes what the earlier");
+}
+
+#[test]
+fn a_cancel_ends_what_an_earlier_edit_waits_for() {
+    let mut s = behind_an_edit(|s, ask| _ = s.cancel(0, ask));
+    release_the_last_first(&mut s);
+    assert_found(s.audit(), "passes an earlier entry that needs its offer");
+}
+
+#[test]
+fn an_edit_is_denied_its_turn_or_barred_from_taking() {
+    let mut s = behind_an_edit(|_, _| ());
+    edit_moves(&mut s, |moves| {
+        for next in moves {
+            if let Move::Waits { holds, .. } = next {
+                *holds = false;
+            }
+        }
+    });
+    assert_found(s.audit(), "is denied its turn");
+    let mut s = behind_an_edit(|_, _| ());
+    edit_moves(&mut s, |moves| {
+        if let [Move::Waits { .. }, Move::Released(ticket), ..] = moves[..] {
+            moves.insert(0, Move::Barred(ticket));
+        }
+    });
+    assert_found(s.audit(), "is barred for nothing");
 }

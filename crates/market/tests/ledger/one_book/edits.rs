@@ -162,14 +162,16 @@ fn an_edit_that_takes_holds_its_offers_against_later_orders_and_cancels() {
 }
 
 #[test]
-fn a_post_only_edit_that_would_take_ends_its_old_offer_and_places_nothing() {
+fn a_post_only_edit_that_would_take_is_refused_and_its_old_offer_stays() {
     for side in SIDES {
         let mut s = delaying((2, 2), FENCED);
         let (old, _) = (s.rest(0, quote(side, 5, 10)), s.rest(1, quote(side.opposite(), 0, 4)));
         let new = edit(&mut s, old, (quote(side, 0, 10), PostOnly), None);
-        assert_eq!(told(&mut s, new), (0, 0, Some(Reason::WouldTake)));
+        assert_eq!((s.outcome(new), s.closed(old)), (Err(Reason::WouldTake), None));
+        let take = s.take(1, Limit { side: side.opposite(), ..quote(side, 5, 10) }, old);
+        assert_eq!(s.outcome(take), Ok(10));
         s.finish();
-        assert_eq!((s.trades, s.holds(0, old.group)), (0, (0, 0)));
+        assert_eq!(s.holds(0, old.group).1, 0);
     }
 }
 

@@ -345,8 +345,7 @@ fn a_claim_that_is_smaller_than_its_order_does_not_fail_the_keepers_audit() {
 }
 
 #[test]
-#[should_panic(expected = "its owner signed nothing")]
-fn known_issue_it_can_end_an_ask_by_a_bid_in_its_owners_name() {
+fn it_cannot_end_an_ask_by_a_bid_in_its_owners_name() {
     let mut liar = Liar::new();
     let offer = liar.s.rest(0, sell(100, 1));
     let own = bid(1, buy(100, 1), Ioc);

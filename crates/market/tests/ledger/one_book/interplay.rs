@@ -214,21 +214,6 @@ fn a_take_that_overtakes_a_quote_is_told_to_try_again() {
 }
 
 #[test]
-fn a_gtc_bid_that_is_answered_in_a_cut_has_ended_no_ask_that_its_answer_leaves_out() {
-    let mut s = script(5, 3);
-    let ask = s.rest(0, sell(100, 1));
-    let bid = s.place(0, buy(100, 1), Gtc);
-    s.run_for(7);
-    s.apart.insert((BASE, QUOTE));
-    assert!(
-        matches!(s.answer(bid), Record::Completed(it) if it.fills.is_empty() && it.resting == 1)
-    );
-    assert_eq!(s.closed(ask), None);
-    s.finish();
-    assert_eq!(s.closed(ask), Some((CloseCause::SelfTrade, 0, 1)));
-}
-
-#[test]
 fn an_order_that_is_taken_and_closed_before_its_answer_counts_only_the_trades_that_it_lists() {
     let mut seen = 0;
     for lead in 0..12 {
@@ -245,24 +230,6 @@ fn an_order_that_is_taken_and_closed_before_its_answer_counts_only_the_trades_th
         seen += usize::from(s.closed(bid).is_some_and(|(_, filled, _)| filled > done.filled));
     }
     assert!(seen > 0);
-}
-
-#[test]
-fn the_audit_follows_an_offer_that_expires_while_it_is_aside() {
-    for life in 40..70 {
-        let mut s = script(2, 3);
-        let expires_at = Some(s.now + life);
-        let ask = s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Gtc) });
-        s.run_for(30);
-        s.cancel(0, ask);
-        s.place(0, buy(100, 1), Ioc);
-        s.finish();
-        let mut s = script(2, 3);
-        s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Gtc) });
-        s.run_for(30);
-        s.place(0, buy(100, 1), Ioc);
-        s.finish();
-    }
 }
 
 #[test]

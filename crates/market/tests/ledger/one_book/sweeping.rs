@@ -234,26 +234,6 @@ fn legs_that_share_a_market_get_the_best_offers_after_a_wait_too() {
     }
 }
 
-#[test]
-fn a_sweep_ends_its_owners_offers_only_if_it_settles_and_its_answer_lists_them() {
-    for side in SIDES {
-        let mut s = script(4, 2);
-        let own = s.rest(1, offer(side, 2, 0, 1));
-        s.rest(0, offer(side, 2, 1, 1));
-        s.rest(0, on(4, sell(100, 1)));
-        let failed = doomed(&mut s, want(side, 2, 1, 1));
-        assert_eq!(s.outcome(failed), Err(Reason::NotEnoughOffered));
-        s.run_for(100);
-        assert_eq!(s.closed(own), None);
-        let sweep = s.sweep(1, &[(want(side, 2, 1, 1), &[]), (on(4, buy(100, 1)), &[])]);
-        assert_eq!(s.outcome(sweep), Ok(2));
-        s.finish();
-        assert_eq!(s.closed(own), Some((CloseCause::SelfTrade, 0, 1)));
-        let lists = |record: &Record| matches!(record, Record::Effects(all) if all.id == sweep && all.own_offers == [own]);
-        assert!(s.records(sweep.group).any(lists), "{side}");
-    }
-}
-
 /// Group 2 picks a bid of group 3's for a sweep whose Open cannot reach that group.
 fn picked_ahead_of_its_open(bid: Order) -> (Script, ActionId, ActionId) {
     let mut s = script(4, 3);

@@ -2,8 +2,9 @@
 //!
 //! An offer is in its side's queue exactly while it has lots that are neither picked nor held.
 
+use super::is_far_from;
 use crate::Map;
-use harbourline_types::book::{Placing, is_far_from};
+use harbourline_types::book::Placing;
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{Account, ActionId, Limit, Lots, Millis, Side, Ticks, TimeInForce};
 use std::collections::{BTreeMap, BTreeSet};

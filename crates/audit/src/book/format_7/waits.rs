@@ -2,27 +2,14 @@
 //!
 //! An offer's held lots are the sum of what is listed here for it.
 
-use super::Wait;
+use super::LEAST_LIFE_TO_HOLD_MS;
 use super::matching::Matching;
 use super::offers::Offer;
 use crate::Map;
-use harbourline_types::book::{Entry, LEAST_LIFE_TO_HOLD_MS, Ticket};
+use crate::book::Wait;
+use harbourline_types::book::{Entry, Ticket};
 use harbourline_types::{ActionId, Lots, TimeInForce};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// The order that an entry ends, reduces or replaces.
-pub fn target_of(entry: &Entry) -> Option<ActionId> {
-    match entry {
-        Entry::End { order, .. } | Entry::Reduce { order, .. } => Some(*order),
-        Entry::Replace(edit) => Some(edit.old),
-        Entry::Place { .. }
-        | Entry::Stop(_)
-        | Entry::Revoked { .. }
-        | Entry::Sweep(_)
-        | Entry::Displace { .. }
-        | Entry::Restore { .. } => None,
-    }
-}
 
 pub struct Waiter {
     pub ticket: Ticket,
@@ -49,7 +36,7 @@ impl Waiter {
         let need =
             if matches!(self.entry, Entry::Reduce { .. }) { Need::Reduces } else { Need::Ends };
         let new = self.entry.placing().map(|order| (order.party.order, Need::Creates));
-        target_of(&self.entry).map(|old| (old, need)).into_iter().chain(new)
+        self.entry.target().map(|old| (old, need)).into_iter().chain(new)
     }
 }
 

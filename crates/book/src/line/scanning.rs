@@ -1,0 +1,171 @@
+//! Goes through the line, and runs each entry or marks what it would use (D10, D15).
+
+use super::outlook::Outlook;
+use super::shadow::Touch;
+use super::{Turn, Waiter};
+use crate::order::{NEVER, Order};
+use crate::orders::place;
+use crate::taking::Running;
+use crate::{Book, Event};
+use harbourline_types::book::{Ending, Entry, MOST_WAITING_ORDERS, Ruling, Sweeping};
+use harbourline_types::{Millis, Reason, Side};
+
+impl Book {
+    pub(crate) fn begin_scan(&mut self) {
+        let line = &mut self.state.line;
+        line.seen.append(&mut line.unseen);
+        std::mem::swap(&mut line.seen, &mut line.unseen);
+        (line.is_stale, line.is_rough, line.stale_at, line.shadow) = Default::default();
+        // What comes while the book is down must be in it before it is up (D17).
+        line.may_scan = self.state.down.is_some();
+        for side in [Side::Buy, Side::Sell] {
+            while let Some(slot) = self.orders.best_marked(side) {
+                self.orders.change(slot, |offer| offer.marked = 0);
+            }
+        }
+    }
+
+    pub(crate) fn step_line(&mut self) {
+        let Some(waiter) = self.state.line.unseen.pop_front() else { return self.join_next() };
+        match &waiter.entry {
+            Entry::Sweep(_) if !self.state.line.sweeps.contains(&waiter.ticket.number) => {}
+            Entry::Sweep(sweep) => self.scan_sweep(&sweep.clone(), waiter),
+            _ => self.scan(waiter),
+        }
+    }
+
+    fn scan(&mut self, mut waiter: Waiter) {
+        let looks = self.state.looks;
+        let mut outlook = self.outlook(&waiter);
+        if outlook.meets_own && self.yields(&mut waiter) {
+            outlook = self.outlook(&waiter);
+        }
+        let (line, now) = (&mut self.state.line, self.state.now);
+        let doubt = self.state.ties.awaited_until(&outlook.ties, waiter.placed_at);
+        let doubt = doubt.filter(|until| now < *until);
+        // Its group may have answered a plain order as saved, while the book is down (D18).
+        let is_early = (waiter.placed_at.is_none() || waiter.is_yielding)
+            && !(waiter.is_plain_order() && self.state.down.is_some());
+        let is_blocked = outlook.follows_stop || line.shadow.blocks(&outlook.touch);
+        if !is_early && !is_blocked && doubt.is_none() {
+            // An edit ahead whose old offer this takes may now take less, and keep fewer waiting.
+            line.is_rough |=
+                outlook.marks.iter().any(|(slot, _)| line.shadow.names(&self.orders[*slot]));
+            self.apply(waiter, false);
+        } else if waiter.is_plain_order() && !waiter.has_waited && !self.has_room() {
+            self.apply(waiter, true);
+        } else {
+            if doubt.is_some() && outlook.touch.ends.is_none_or(|_| outlook.touch.takes.is_some()) {
+                self.note_hindrances(&outlook.ties);
+            }
+            self.keep_waiting(waiter, outlook, (doubt, looks));
+        }
+    }
+
+    fn scan_sweep(&mut self, sweep: &Sweeping, waiter: Waiter) {
+        let (looks, may_wait) = (self.state.looks, waiter.has_waited || self.has_room());
+        let is_blurred = self.state.line.shadow.is_blurred(sweep.side.opposite());
+        let until = self.state.ties.waits_until(waiter.ticket);
+        let waits = match until.filter(|until| is_blurred && self.state.now < *until) {
+            Some(until) if self.state.down.is_none() => Some((Vec::new(), until)),
+            _ => self.try_sweep((waiter.ticket, sweep), may_wait),
+        };
+        let Some((marks, until)) = waits else {
+            return self.state.line.forget_sweep(waiter.ticket);
+        };
+        let offers = marks.iter().map(|(slot, _)| &self.orders[*slot]);
+        let wants = offers.map(|offer| (offer.side, place(offer))).collect();
+        let is_vague =
+            marks.iter().any(|(slot, _)| self.state.line.shadow.covers_whole(&self.orders[*slot]));
+        let touch = Touch { wants, ..Touch::default() };
+        let outlook = Outlook { touch, marks, is_vague, ..Outlook::default() };
+        self.keep_waiting(waiter, outlook, (Some(until), looks));
+    }
+
+    fn has_room(&self) -> bool {
+        self.state.line.shadow.orders < MOST_WAITING_ORDERS
+    }
+
+    /// An order whose first offer is its owner's waits, once, as long as the last end on that side does. It keeps
+    /// no other order from the offers there meanwhile. So a maker can move both its quotes past its own spread (D8).
+    fn yields(&mut self, waiter: &mut Waiter) -> bool {
+        let (side, has_room) = (waiter.ticket.side, self.has_room());
+        let early = &mut self.state.line.early;
+        let wait = early.last[side.opposite() as usize];
+        if waiter.placed_at.is_none() || waiter.has_yielded || early.has_passed(wait) || !has_room {
+            return false;
+        }
+        early.insert((waiter.number, side), wait, None);
+        (waiter.is_yielding, waiter.has_yielded) = (true, true);
+        if waiter.turn == Turn::Kept {
+            waiter.turn = Turn::None;
+        }
+        self.tell_turn(waiter);
+        true
+    }
+
+    /// The scan is stale at `until`, or when any order that this one counts on expires.
+    fn keep_waiting(
+        &mut self,
+        mut waiter: Waiter,
+        Outlook { touch, marks, ties, is_vague, .. }: Outlook,
+        (until, looks_before): (Option<Millis>, usize),
+    ) {
+        self.note_wait(&mut waiter);
+        let (line, now) = (&mut self.state.line, self.state.now);
+        let own_expiry = waiter.entry.placing().and_then(|new| new.expires_at);
+        let mut until = [until, own_expiry.filter(|time| now < *time)].into_iter().flatten().min();
+        for (slot, lots) in marks.into_iter().chain(ties.iter().map(|tied| (tied.slot, 0))) {
+            self.orders.change(slot, |offer| offer.marked += lots.min(offer.free()));
+            let offer = &self.orders[slot];
+            line.shadow.add_maker(offer);
+            until = until.into_iter().chain([offer.expires_at]).min();
+        }
+        line.stale_at = line.stale_at.into_iter().chain(until.filter(|time| *time != NEVER)).min();
+        line.shadow.add(&touch);
+        line.shadow.orders += usize::from(waiter.is_plain_order() || waiter.is_sweep());
+        if let Some(side) = touch.takes.or(touch.wants.first().copied()).map(|(side, _)| side) {
+            let looks = self.state.looks - looks_before;
+            if line.shadow.is_blurred(side) && !waiter.is_sweep() {
+                // So a scan that runs nothing fits in one commit, however long the line is.
+                self.state.looks = looks_before;
+            }
+            line.shadow.spend(side, looks);
+            is_vague.then(|| line.shadow.blur(side));
+        }
+        line.seen.push_back(Waiter { touch, ..waiter });
+    }
+
+    /// An order that `finds_no_room` to wait is refused (D24).
+    fn apply(&mut self, Waiter { number, ticket, entry, turn, .. }: Waiter, finds_no_room: bool) {
+        let line = &mut self.state.line;
+        line.count -= 1;
+        entry.placing().map(|new| line.creates.remove(&(ticket.side, new.party.order)));
+        let is_barred = finds_no_room || turn == Turn::Lost;
+        self.state.events.extend(is_barred.then_some(Event::Barred(ticket)));
+        self.emit(Event::Released(ticket));
+        if ticket.side == Side::Buy && entry.placing().is_some() && self.state.down.is_none() {
+            self.state.last_bid_at = self.state.now;
+        }
+        match &entry {
+            Entry::Place { order, .. } if is_barred => {
+                let ruling = Ruling::Ended(Ending::Refused(Reason::Contended));
+                self.emit(Event::Ruled(ticket.side, order.party.order, ruling));
+                self.emit(Event::Done(ticket));
+            }
+            Entry::Place { order, .. } => {
+                let (named, order) = (order.named, Order::new(order, number, order.counted));
+                self.run(Running { ticket, order, named });
+            }
+            Entry::End { order, .. } => self.end(ticket, order),
+            Entry::Reduce { order, lots, .. } => self.reduce(ticket, order, *lots),
+            Entry::Replace(edit) => self.replace((ticket, number), edit, is_barred),
+            Entry::Stop(stop) => {
+                let (stops, owner) = (&mut self.state.line.stops, (ticket.side, stop.owner));
+                stops.extract_if(owner..=owner, |_, (last, _)| *last == number).for_each(drop);
+                self.stop(ticket, (stop.owner, stop.scope), number)
+            }
+            _ => unreachable!("a sweep is tried instead, and the others are nonsense"),
+        }
+    }
+}
