@@ -214,3 +214,5 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 `previews.patch` is the first half of `previews-and-slow-member.patch`, on top of [the spare that stands in](../1270-the-spare-stands-in.md). `ordering.previews = false` turns it off. The replica's tests pass with it. It has had no pair of runs on like hosts since [1063](../1063-previews.md).
 
 `no-claim-past-an-own-ask.patch` has a bid that passes its owner's ask do without its claim ([the bug](../bugs/own-offer-stays-in-a-cut.md)).
+
+`fan-in.patch` counts a hub's links, frames and bytes among 240 simulated peers, with and without gateways ([1590](../1590-past-the-gateway.md)).

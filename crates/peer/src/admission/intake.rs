@@ -63,11 +63,10 @@ pub fn is_ours_to_order(cx: &Context, from: Asker, input: &Input) -> bool {
     matches!(from, Asker::Peer(_)) && destination(cx, input) == Some(cx.group())
 }
 
-/// Whether `input` is a client's request whose signature is all that entitles it to the answers. An
+/// Whether `input` is a request whose signature is all that entitles its sender to the answers. An
 /// id can be guessed, and its answers may reach this peer for someone else.
-fn opens_private_answers(cx: &Context, from: Asker, input: &Input) -> bool {
-    matches!((from, input), (Asker::Client(_), Input::Request { .. }))
-        && cx.genesis.guards_accounts()
+fn opens_private_answers(cx: &Context, input: &Input) -> bool {
+    matches!(input, Input::Request { .. }) && cx.genesis.guards_accounts()
 }
 
 /// An input after the check of its batch.
@@ -219,7 +218,7 @@ impl Admission {
         let (mut to_check, mut arrivals) = (Vec::new(), Vec::new());
         for (from, input) in batch {
             if is_ours_to_order(cx, from, &input)
-                || opens_private_answers(cx, from, &input)
+                || opens_private_answers(cx, &input)
                 || self.spot_checks.must_check(cx.now.monotonic, from)
             {
                 to_check.push(input);

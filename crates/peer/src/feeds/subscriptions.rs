@@ -108,7 +108,7 @@ impl Feeds {
         }
         let now = cx.now.monotonic;
         let seat = routing.seat(now, group);
-        let next = routing.next_hop(group, seat);
+        let next = routing.public_hop(group, seat);
         cx.send(next, priority, &PeerMessage::Subscribe(topics));
         Some(seat)
     }

@@ -32,7 +32,8 @@ impl Routing {
             true => peer != self.me && self.health.own_route(peer) != SPARE,
             false => {
                 route != SPARE
-                    && (route == self.health.own_route(self.me)
+                    && (self.shuns_gateways
+                        || route == self.health.own_route(self.me)
                         || self.table.is_direct(peer.group(), route))
             }
         }

@@ -48,6 +48,8 @@ pub struct Routing {
     /// This peer's seat, or for the spare that of the nearest other member.
     beside: Seat,
     is_spread: bool,
+    /// Whether clients' inputs and their answers must pass no gateway, as where accounts are private (A12).
+    pub shuns_gateways: bool,
     scale: Scale,
     members: [Attendance; SEATS],
     warner: warnings::Warner,
@@ -70,6 +72,7 @@ impl Routing {
             nearest: Default::default(),
             beside: Seat::wrapping(me.seat().index() % ROUTES),
             is_spread: false,
+            shuns_gateways: false,
             scale: Scale::FULL,
             members: [Attendance { has_slot: true, ..Attendance::default() }; SEATS],
             warner: Default::default(),
@@ -101,8 +104,21 @@ impl Routing {
         self.table.seat(now, group, &self.health)
     }
 
-    /// Where to send what is bound for `group` by the route `seat`.
+    /// Where to send a client's input that is bound for `group` by the route `seat`.
     pub fn next_hop(&self, group: GroupId, seat: Seat) -> PeerId {
+        match self.shuns_gateways {
+            true => self.health.server(group, seat),
+            false => self.public_hop(group, seat),
+        }
+    }
+
+    /// Whether `peer` can be the next hop of an input for `group`, and so may say what became of it.
+    pub fn may_answer_for(&self, peer: PeerId, group: GroupId) -> bool {
+        peer.group() == group || peer.group() == self.me.group() && !self.shuns_gateways
+    }
+
+    /// Where to ask for what anyone may see, which a group's brokers can get once between them.
+    pub fn public_hop(&self, group: GroupId, seat: Seat) -> PeerId {
         let is_direct = self.table.is_direct(group, seat) || seat == self.health.own_route(self.me);
         self.health.server(if is_direct { group } else { self.me.group() }, seat)
     }

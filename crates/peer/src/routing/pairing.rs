@@ -2,7 +2,8 @@
 //!
 //! A route is a seat: a request goes to that seat of the broker's own group, the gateway, and from
 //! there to the same seat of the other group. So two groups share one connection, and with one
-//! faulty member in each, one of any three routes is sound.
+//! faulty member in each, one of any three routes is sound. Where accounts are private, only what is
+//! public passes a gateway (A12).
 
 use harbourline_types::{Genesis, GroupId, PeerId, SEATS, Seat};
 

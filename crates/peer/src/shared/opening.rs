@@ -72,7 +72,7 @@ impl Shared {
         signed: &Arc<SignedRequest>,
     ) {
         let (now, request) = (cx.now.monotonic, &signed.request);
-        if !request.within_limits() || ![request.group, cx.group()].contains(&by.group()) {
+        if !request.within_limits() || !self.routing.may_answer_for(by, request.group) {
             return;
         }
         let ids = signed.ids();

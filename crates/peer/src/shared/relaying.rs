@@ -60,7 +60,7 @@ impl Shared {
         reason: Reason,
     ) -> bool {
         let now = cx.now.monotonic;
-        if !cx.exists(first.group) || ![first.group, cx.group()].contains(&by.group()) {
+        if !cx.exists(first.group) || !self.routing.may_answer_for(by, first.group) {
             return false;
         }
         if reason == Reason::CatchingUp && by.group() == first.group && self.routing.depends_on(by)
