@@ -9,7 +9,7 @@
 **Fix.** At each start a peer makes hard links in its part to the files of the seat's other parts. Either key's retention then deletes only its own links. The manual now says to keep the old part and data until no commit is missing.
 
 **Cost.** A start lists those parts. Each file is [linked only once](ops-inherited-files-come-back.md).
-An archive with no hard links gets a warning, and the operator must move the files. What the old key archives after the new peer's start is linked only at the next, or fetched from the other members.
+An archive with no hard links gets a warning, and the operator must move the files. `status` [shows them as lacking](new-key-writes-off-the-only-history.md) until then. What the old key archives after the new peer's start is linked only at the next, or fetched from the other members.
 
 **Not chosen.** Copying, which could keep a peer down for hours. Moving, since the old peer still serves until the handover.
 

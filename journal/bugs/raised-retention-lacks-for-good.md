@@ -16,6 +16,6 @@
 | Write off on its own note alone | A larger retention often comes with a new disk, which has no note. |
 | Write off any first gap that all deny | That would hide a loss from every disk. |
 
-**What it costs.** If the only member that kept old history is wiped, it now comes back with a higher `first_height` and no alert, since that looks like a new disk.
+**What it costs.** If the only member that kept old history is wiped, it now comes back with a higher `first_height` and no alert, since that looks like a new disk. That [lost history](new-key-writes-off-the-only-history.md), and the rule has since changed.
 
 **Test.** `what_all_have_pruned_is_neither_missed_nor_awaited_once_the_retention_is_raised`, and `what_was_pruned_and_written_off_is_known_under_any_later_retention` in `store`.

@@ -167,8 +167,16 @@ pub struct DiskReport {
     pub keeps_from: Height,
     /// Whether it has fetched history since it started.
     pub has_fetched: bool,
-    /// It lacks what lies below this height on purpose.
-    pub pruned_below: Height,
+    pub pruned_below: PrunedBelow,
+}
+
+/// The heights below which history is gone on purpose (K5).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrunedBelow {
+    /// From this member's disk.
+    pub own: Height,
+    /// From those of all four, as this member has heard.
+    pub group: Height,
 }
 
 /// The messages of an untrusted frame.

@@ -67,7 +67,10 @@ impl Member {
             None if history.repairing => {
                 format!("{lacks}, and is fetching them; wipe no other member yet")
             }
-            None if awaited.is_empty() => format!("{lacks}, and no other member has any"),
+            None if awaited.is_empty() => format!(
+                "{lacks}, and no other member has any; keep the data of every peer that has left the \
+                 group, and copy its history in"
+            ),
             None => format!(
                 "{lacks}, which {} may have but has not given or proved; wipe no other member yet",
                 awaited.join(" or ")

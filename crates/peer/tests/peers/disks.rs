@@ -638,6 +638,54 @@ fn what_all_have_pruned_is_neither_missed_nor_awaited_once_the_retention_is_rais
 }
 
 #[test]
+fn what_only_a_seats_last_key_kept_is_missed_until_it_is_copied_in() {
+    // In the second case it had pruned less than the others. In the third it has fetched that again.
+    for (pruned, kept_from) in [(1, 1), (20, 20), (50, 1)] {
+        let (mut net, keeper) = (with_a_past(), MEMBERS[0]);
+        let all = net.disks[0].history.clone();
+        prune(&mut net, &[keeper], pruned);
+        if kept_from < pruned {
+            net.disks[0].is_retention_raised = true;
+            restart(&mut net, keeper);
+            assert!(net.run_until(30_000, |net| net.disks[0].history.contains_key(&1)));
+            await_ready(&mut net, keeper);
+        }
+        prune(&mut net, &MEMBERS[1..], 50);
+        replace_after(&mut net, &[], keeper);
+        // The others restart before the new key does anything, and so remember nothing of the old.
+        net.silent.insert(keeper);
+        net.run(3_000);
+        MEMBERS[1..].iter().for_each(|peer| restart(&mut net, *peer));
+        net.silent.clear();
+        let key = fixture::successor_key(keeper, 1);
+        let setup =
+            |net: &Net| Setup { key: key.clone(), ..net.setup(keeper, &frequent_checkpoints()) };
+        let first = setup(&net);
+        start_empty(&mut net, first);
+        MEMBERS.into_iter().for_each(|peer| await_ready(&mut net, peer));
+        net.run(1_000);
+        assert_eq!(status(&net, keeper).history.missing, [(kept_from, 49)]);
+
+        net.disks[0].history.extend(all.into_iter().filter(|(height, _)| *height >= kept_from));
+        let second = setup(&net);
+        start(&mut net, second);
+        await_ready(&mut net, keeper);
+        let history = status(&net, keeper).history;
+        assert_eq!((history.first_height, history.missing_commits), (kept_from, 0));
+    }
+}
+
+#[test]
+fn what_all_had_pruned_is_not_missed_by_a_seats_new_key() {
+    let mut net = with_a_past();
+    prune(&mut net, &MEMBERS, 50);
+    replace_after(&mut net, &[], MEMBER);
+    await_ready(&mut net, MEMBER);
+    let history = status(&net, MEMBER).history;
+    assert_eq!((history.first_height, history.missing_commits), (50, 0));
+}
+
+#[test]
 fn a_member_is_not_ready_while_packing_may_make_room_and_then_fetches_more() {
     let mut net = with_a_past();
     net.disks[MEMBER.index()].is_packing = true;

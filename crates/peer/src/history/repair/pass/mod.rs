@@ -13,6 +13,7 @@ use super::lanes::Lanes;
 use super::pace::{Pace, TIMEOUT};
 use super::{ANCHOR, Shelf, read_header};
 use crate::context::Context;
+use crate::wire::PrunedBelow;
 use harbourline_market::Exchange;
 use harbourline_replica::Replica;
 use harbourline_types::io::{DiskOp, Holdings, Space};
@@ -98,8 +99,8 @@ pub struct Pass {
     denials: [Denials; SEATS],
     /// Those that a member gave before it last came back.
     unconfirmed: [Denials; SEATS],
-    /// The height below which each other member says that it has pruned.
-    pub pruned_by: [Height; SEATS],
+    /// What each other member says is pruned.
+    pub pruned_by: [PrunedBelow; SEATS],
     /// The largest pack that each member has offered.
     offered: [u64; SEATS],
     token: u64,
@@ -141,7 +142,7 @@ impl Pass {
             paces: Default::default(),
             denials: Default::default(),
             unconfirmed: Default::default(),
-            pruned_by: [0; SEATS],
+            pruned_by: Default::default(),
             offered: [0; SEATS],
             token: 0,
             polled_at: 0,
@@ -176,32 +177,32 @@ impl Pass {
 
     /// Whether the member in `seat` may have something that this one lacks.
     pub fn awaits(&self, seat: Seat) -> bool {
-        self.is_source(seat) && self.missed().any(|gap| !self.denials[seat.index()].cover(gap))
+        self.is_source(seat) && self.missed().any(|gap| !self.denials[seat.index()].cover(&gap))
     }
 
     /// The gaps but for what the whole group has pruned. That is still asked for, but not waited for.
-    fn missed(&self) -> impl Iterator<Item = &Range<Height>> {
-        self.gaps().filter(|gap| gap.end > self.holdings.written_off_below)
+    fn missed(&self) -> impl Iterator<Item = Range<Height>> {
+        let rest = |gap: &Range<Height>| gap.start.max(self.holdings.written_off_below)..gap.end;
+        self.gaps().map(rest).filter(|gap| !gap.is_empty())
     }
 
-    /// As [`crate::wire::DiskReport::pruned_below`].
-    pub fn pruned_below(&self) -> Height {
-        self.holdings.pruned_below.max(self.holdings.written_off_below)
+    /// What it has fetched again since it pruned does not count.
+    pub fn pruned_below(&self) -> PrunedBelow {
+        let group = self.holdings.written_off_below;
+        PrunedBelow { own: self.holdings.pruned_below.max(group).min(self.keeps_from()), group }
     }
 
-    /// Writes off all below its first commit, if every member has denied that, and it is gone on
-    /// purpose. One member's word for that could hide a loss, and so could the others' after this one
-    /// has lost a file.
+    /// Writes off what all four members have pruned, or what two others have written off. That three have
+    /// pruned is not enough, since this seat's last key or disk may have had the only copy.
     fn write_off(&mut self, cx: &mut Context) {
-        let first = self.first();
-        let Some(gap) = self.missed().find(|gap| gap.end == first) else { return };
-        let is_denied = |seat: Seat| !self.is_source(seat) || self.denials[seat.index()].cover(gap);
-        let witnesses = self.pruned_by.iter().filter(|below| **below >= first).count();
-        let is_meant = self.pruned_below() >= first || witnesses >= 2 && self.damaged_files == 0;
-        if is_meant && Seat::ALL.into_iter().all(is_denied) {
-            tracing::info!(first, "every member has pruned the history below this height");
-            self.holdings.written_off_below = first;
-            cx.disk(DiskOp::WriteOff(first));
+        let mut told = self.pruned_by;
+        told[self.me.index()] = self.pruned_below();
+        let by_all = told.iter().map(|it| it.own).fold(Height::MAX, Height::min);
+        told.sort_unstable_by_key(|it| it.group);
+        let below = by_all.max(told[SEATS - 2].group);
+        if below > self.holdings.written_off_below {
+            self.holdings.written_off_below = below;
+            cx.disk(DiskOp::WriteOff(below));
         }
     }
 
@@ -333,6 +334,7 @@ impl Pass {
                 self.is_due = false;
                 self.survey(false, cx);
             }
+            Step::Idle if self.is_settled => self.write_off(cx),
             Step::Fetching | Step::Mending => {
                 self.polled_at = cx.now.monotonic;
                 self.note_misses(cx.now.monotonic);
