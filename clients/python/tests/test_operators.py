@@ -25,6 +25,11 @@ def admin_address(dev: Founded) -> str:
     return f"{urlsplit(dev.urls[0]).hostname}:19400"
 
 
+async def metrics(dev: Founded) -> str:
+    async with aiohttp.request("GET", f"http://{admin_address(dev)}/metrics") as response:
+        return await response.text()
+
+
 @pytest.fixture(scope="module")
 def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Founded]:
     """EUR has a reserve, and three of BTC's members name an auditor."""
@@ -85,8 +90,7 @@ async def test_a_member_of_a_group_that_is_down_blames_no_other(
 ) -> None:
     """BTC is down too, since whether a sound group's read fails there is chance."""
     stop_for_the_test(dev, dev.members[:2] + dev.members[4:6], stack)
-    async with aiohttp.request("GET", f"http://{admin_address(dev)}/metrics") as response:
-        lines = (await response.text()).splitlines()
+    lines = (await metrics(dev)).splitlines()
     answers = [it for it in lines if it.startswith("harbourline_group_answers")]
     assert answers == ['harbourline_group_answers{asset="EUR"} 0']
 
@@ -129,3 +133,15 @@ async def test_known_issue_a_settled_fill_has_its_certificate_while_its_other_gr
                 await asker.fetch_fill(trade.place)
             except hl.Unavailable as error:
                 raise Shown from error
+
+
+@known("its error is a plain timeout")
+def test_known_issue_a_read_of_a_book_names_the_group_that_is_down(
+    dev: Founded, stack: ExitStack
+) -> None:
+    stop_for_the_test(dev, dev.members[:2], stack)
+    command = [BINARY, "book", MARKET, "--genesis", str(dev.genesis), "--timeout", "3s"]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert done.returncode == 1
+    if "BTC" not in done.stderr:
+        raise Shown(done.stderr)
