@@ -15,10 +15,11 @@ Nothing that matters has been fixed.
 - [A cut, soon after another member's restart, stopped the busiest group](cut-after-a-restart-stops-the-hub.md)
 - [Replacing a dead member drops the auditor](dead-members-successor-drops-the-auditor.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
-- [An edit holds behind an order that waits, and no instant exchange explains the race](edit-holds-behind-a-waiting-order.md)
+- [A dropped greeting costs a client 8 s](dropped-greeting-costs-eight-seconds.md)
+- [An order for an edit's old offer keeps that edit from taking](edit-is-kept-from-taking.md)
+- [An edit that still waits as an outage ends loses its turn](edit-loses-its-turn-at-a-healing.md)
 - [A CCXT edit that another machine repeats runs again](edit-repeated-elsewhere-runs-again.md)
 - [A failing sweep of a third home costs a seller its trade](failing-sweep-costs-a-seller-its-trade.md)
-- [An over-faulted sender can end any ask](false-sender-ends-an-ask.md)
 - [Close to capacity, a small fault has orders refused for as long as the load lasts](fault-near-capacity-has-orders-refused.md)
 - [Between sites a fill takes ten hops, where format 5 took eight](fill-takes-ten-hops.md)
 - [Failures on a busy machine](four-sightings-on-a-busy-machine.md)
@@ -41,11 +42,10 @@ Nothing that matters has been fixed.
 - [One broker can fill a Python client's memory](one-broker-fills-the-clients-memory.md)
 - [One handover stops a stranger's offline check](one-handover-stops-an-offline-check.md)
 - [ops-upgraded-audit-refuses-named-auditor: an older network's opening balances come only whole (no fix)](ops-upgraded-audit-refuses-named-auditor.md)
+- [An order expires while it waits in the line](order-expires-in-the-line.md)
 - [An order passes size whose fill then aborts](order-passes-size-that-comes-back.md)
 - [An over-faulted group can make a sweep's sound legs end differently](over-faulted-group-splits-a-sweep.md)
 - [In an overload most orders are refused as `group_unreachable`](overload-is-called-unreachable.md)
-- [An order that trades in a cut leaves the own offer that it passed](own-offer-stays-in-a-cut.md)
-- [An ask that its owner's take has passed comes back in a cut](passed-ask-comes-back-in-a-cut.md)
 - [Piles of sweeps make too large a checkpoint](piles-of-sweeps-make-a-large-checkpoint.md)
 - [A file whose commit was pruned before format 5 stops verifying after one handover](pruned-before-format-5-stops-verifying.md)
 - [A group that is cut off keeps its locks (KB16)](record-kb16-cut-off-keeps-locks.md)
@@ -59,6 +59,7 @@ Nothing that matters has been fixed.
 - [Watches of orders and balances cannot be resumed](some-watches-cannot-resume.md)
 - [A spare that is many seconds behind is called ready](spare-far-behind-is-called-ready.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
+- [A sweep passes an older offer at the same price](sweep-passes-an-older-offer-at-its-price.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [Takers are refused as a load begins, and for 5 s after a surge](takers-are-refused-around-a-surge.md)
 - [An upgrade stops a large book for long, and its command can fail as it succeeds](upgrade-is-slow-and-its-command-fails.md)
@@ -71,7 +72,6 @@ The file says which case is left.
 
 - [Alerts and errors blame the wrong group, or none](alert-blames-a-sound-group.md)
 - [A replacement that spanned the upgrade from format 1 failed the audit for good](audit-fails-replacement-across-upgrade.md)
-- [The audit fails a sound history when a fence lapses behind a Displace](audit-misses-a-displace-that-waits.md)
 - [A cancel of a retry's id left the order open](cancel-of-a-retrys-id.md)
 - [A liar's cancel passes a sweep that a third group opens](cancel-passes-a-third-homes-sweep.md)
 - [Pages of candles lost trades](candle-pages-lose-trades.md)
@@ -82,9 +82,7 @@ The file says which case is left.
 - [A group that starts cut off after ten minutes takes no cancels](cut-off-restart-takes-no-cancels.md)
 - [A debtor was refused an offer that sweeps fought over long ago](debtor-is-refused-an-old-contest.md)
 - [The example bot did less than its guide says](example-bot-does-less-than-its-guide.md)
-- [A sweep that failed made others' orders pay more](failing-sweep-costs-others-their-price.md)
 - [A basket of FIX market orders was rejected between sites](fix-basket-of-market-orders-is-rejected.md)
-- [An order passes a held offer, and the holder takes nothing](held-offer-is-passed-for-nothing.md)
 - [The JavaScript package does not allow for the program around it](javascript-does-not-allow-for-its-host.md)
 - [An overload held locks past 10 s, and outlasted its cause](kb13-overload.md)
 - [A group that was cut off could not replace even a known liar (KB26)](kb26-cut-off-group-cannot-replace.md)
@@ -168,11 +166,13 @@ A file may still note a small limit of its fix.
 - [The audit let any long commit pass over some offers](audit-excuses-offers-in-long-commits.md)
 - [The audit failed a sound keeper whose grant did not fit the claim](audit-fails-a-claim-that-takes-no-grant.md)
 - [The audit accused an honest network that had been killed](audit-fails-a-killed-network.md)
+- [The audit failed an edit with the latest expiry that there is](audit-fails-an-edit-that-never-expires.md)
 - [The audit failed a sender that had given up an edit](audit-fails-an-edit-that-was-given-up.md)
 - [The audit fails a few honest runs of the one book](audit-fails-honest-books.md)
 - [A key's cancel just before its grant failed the audit for good](audit-fails-on-early-cancel.md)
 - [The audit called an honest broker a forger when an asset joined](audit-fails-while-an-asset-joins.md)
 - [The audit could accuse a crowded group of reusing a client id](audit-misses-a-crowded-group.md)
+- [The audit fails a sound history when a fence lapses behind a Displace](audit-misses-a-displace-that-waits.md)
 - [The audit passed histories in which an order was jumped](audit-passes-a-jumped-claim.md)
 - [The audit did not check which trades a stop's end lists](audit-skips-a-stops-trades.md)
 - [The audit did not check the signature of a request that was admitted in part](audit-skips-partly-admitted-signatures.md)
@@ -186,6 +186,7 @@ A file may still note a small limit of its fix.
 - [A day's books hold half of a trade](books-hold-half-a-trade.md)
 - [One honest broker was not enough](brokers-are-counted-four-ways.md)
 - [The built-in liar's orders were all refused](built-in-liar-gave-no-mark.md)
+- [24,576 edits that take stopped a market for 27 to 58 s](burst-of-edits-stalls-a-market.md)
 - [A call that had to wait changed places with a stop](calls-change-places-with-stops.md)
 - [Cancel-alls for another market stalled a group](cancel-alls-amid-iocs-stall-their-group.md)
 - [A cancel of a refused order's id ended another order](cancel-of-a-refused-id-ends-another-order.md)
@@ -308,6 +309,7 @@ A file may still note a small limit of its fix.
 - [Any number of early reductions could lapse in one commit](early-reductions-lapse-in-one-commit.md)
 - [An edit called untraded size filled, and dropped it](edit-calls-untraded-size-filled.md)
 - [The second edit of a chain counted lots that had not traded](edit-counts-picks-that-came-back.md)
+- [An edit holds behind an order that waits, and no instant exchange explains the race](edit-holds-behind-a-waiting-order.md)
 - [A chained edit counts a pick whose fill has aborted](edit-in-doubt-counts-an-aborted-pick.md)
 - [A different edit passed for a repeat](edit-of-a-replacement-passes-for-a-repeat.md)
 - [One replacement spent the funds that were set aside for another](edit-spends-another-edits-funds.md)
@@ -324,6 +326,8 @@ A file may still note a small limit of its fix.
 - [An expired key read its owner's orders](expired-key-reads-by-reducing.md)
 - [An expired key watched an order by cancelling its retry](expired-key-watches-an-order.md)
 - [Each expiry of a held offer scanned every open fill](expiry-scans-every-fill.md)
+- [A sweep that failed made others' orders pay more](failing-sweep-costs-others-their-price.md)
+- [An over-faulted sender can end any ask](false-sender-ends-an-ask.md)
 - [A far broker could fetch no history](far-broker-drops-every-fetch.md)
 - [A poll by time can skip a trade if two groups' times are far apart](far-clocks-make-a-poll-skip.md)
 - [An idle group on a slow link was called overloaded](far-group-is-called-overloaded.md)
@@ -390,6 +394,7 @@ A file may still note a small limit of its fix.
 - [A member kept another group's chronicle](foreign-chronicle-is-kept.md)
 - [Another group's files made a member delete its history for good](foreign-files-delete-history.md)
 - [An old grant that had run was given `might_run: false`](forgotten-grant-called-not-run.md)
+- [A program of format 9 refuses its own blocks](format-9-refuses-its-own-blocks.md)
 - [Freqtrade bought twice after a group paused](freqtrade-buys-twice-after-a-pause.md)
 - [With a broker's fee, Freqtrade could not sell what it had bought](freqtrade-cannot-sell-with-a-fee.md)
 - [Freqtrade bought 0.1 BTC and sold 0.16](freqtrade-sells-more-than-it-bought.md)
@@ -402,6 +407,7 @@ A file may still note a small limit of its fix.
 - [A network that was half upgraded had no panel](half-upgraded-network-has-no-panel.md)
 - [A handover that was promised for the end of the gap never came](handover-after-the-gap-never-comes.md)
 - [A handover beside a proven liar stopped the group](handover-beside-a-liar-stops-the-group.md)
+- [An order passes a held offer, and the holder takes nothing](held-offer-is-passed-for-nothing.md)
 - [A peer that waited for its members trusted its fast clock](held-peer-trusts-its-fast-clock.md)
 - [A renewal that is held back puts off the account's switch](held-renewal-puts-off-a-switch.md)
 - [A held setting of a short switch undid a later one](held-short-switch-undoes-a-later-one.md)
@@ -411,6 +417,7 @@ A file may still note a small limit of its fix.
 - [After a partition, a fill's end reached its client 2 s late](in-doubt-fate-waits-two-seconds.md)
 - [An order that cited a future height outlived a stop](invented-height-outlives-a-stop.md)
 - [An ioc passed the best offer while that traded one lot](ioc-passes-offer-that-claims.md)
+- [An ioc traded after its expiry](ioc-trades-after-its-expiry.md)
 - [JavaScript's cursors skipped trades in silence](javascript-skips-trades.md)
 - [A size in JSON could be "200 lots"](json-gives-lots-for-a-size.md)
 - [One trade has different times in different clients](kb10-times-of-a-trade.md)
@@ -457,6 +464,7 @@ A file may still note a small limit of its fix.
 - [An order behind many own offers waited out the delay again and again](late-self-trade-delay-repeats-for-each-fill.md)
 - [A read left out a settled fill, and did not say so](late-sweep-hides-certified-fill.md)
 - [A later edit passed a reduction](later-edit-passes-reduction.md)
+- [The later of two offers at one price traded first](later-offer-at-one-price-trades-first.md)
 - [A later order took an offer that an older one could not have](later-order-takes-offer-that-gives-way.md)
 - [Python's last orders had holes once one asset had pruned](latest-orders-skip-the-pruned-side.md)
 - [A repeated CCXT edit by name said that the order was not found](lead-ccxt-edit-retry-says-not-found.md)
@@ -631,6 +639,7 @@ A file may still note a small limit of its fix.
 - [Cancel-alls that spare every offer kept everyone from the book](overtaken-stops-hide-the-book.md)
 - [An offer that an answer listed as cancelled could still trade](own-offer-listed-as-cancelled-still-trades.md)
 - [An own offer that an answer lists as ending outlived an upgrade](own-offer-outlives-an-upgrade.md)
+- [An order that trades in a cut leaves the own offer that it passed](own-offer-stays-in-a-cut.md)
 - [Two sweeps of one owner waited for each other for a second](own-sweeps-deadlock.md)
 - [Two sweeps of one owner wait for each other](own-sweeps-wait-for-each-other.md)
 - [The page said "went into the book" of an order that had not met it](page-calls-a-saved-order-booked.md)
@@ -663,6 +672,7 @@ A file may still note a small limit of its fix.
 - [A stranger's switches got another trader's refused](panel-kb4-strangers-get-switch-refused.md)
 - [A decision of over 2 MiB settled a fill by halves](panel-oversize-decision-splits-a-sweep.md)
 - [An order rested after its cancel was answered](panel-overtaken-order-rests-after-its-cancel.md)
+- [An ask that its owner's take has passed comes back in a cut](passed-ask-comes-back-in-a-cut.md)
 - [A member that was paused again and again crashed](paused-member-crashes.md)
 - [A paused program hung the Rust clients of its folder](paused-program-holds-roster-lock-in-rust.md)
 - [A peer died of a full disk after the space was back](peer-dies-after-space-is-back.md)
@@ -670,6 +680,7 @@ A file may still note a small limit of its fix.
 - [A group that was down hid another group's history in Python](pfix-enclosed-pledge-hides-own-history.md)
 - [A sweep's certificate needed its cut-off home in all groups but one](pfix-sweep-certificate-needs-cut-off-home.md)
 - [An order that waited for an end could be left with no place](place-is-lost.md)
+- [A post-only edit that would take ended its old offer](post-only-edit-destroys-its-offer.md)
 - [A post-only order that has waited is refused as `group_unreachable`](post-only-refused-unasked-after-a-wait.md)
 - [Bytes from `prepare` could be admitted for 30 s](prepared-bytes-last-30-s.md)
 - [Pruned history was called missing after a restart](pruned-history-called-missing.md)
@@ -773,6 +784,7 @@ A file may still note a small limit of its fix.
 - [A key that was revoked and granted again started afresh](revocation-forgets-the-key.md)
 - [A key kept its owner from setting sessions' switches for good](revoked-key-keeps-the-room-for-switches.md)
 - [A revoked key still bars its owner's program](revoked-key-still-bars-a-program.md)
+- [A revoked key still ended its offer, and revocations piled up in a cut](revoked-key-still-ends-its-offer.md)
 - [A revoked key's early reduction ran later](revoked-keys-reduction-runs-later.md)
 - [With no lease, the Rust client never sent a sealed cancel](rust-sealed-cancel-needs-a-lease.md)
 - [With no lease, a stop in one market or a reduction was not sent](rust-stop-cannot-learn-its-market.md)
@@ -820,11 +832,14 @@ A file may still note a small limit of its fix.
 - [One trader's stops made a commit too large to serve](stops-make-a-commit-too-large.md)
 - [A test of the store failed now and then](store-test-deletes-its-file-for-a-moment.md)
 - [A stranger fills history in another's name](stranger-fills-history-in-anothers-name.md)
+- [A stranger held up a cancel for 19 s, and bought the offer](stranger-holds-up-a-cancel.md)
 - [A market's successor broke retries, cursors, streams and halts](successor-breaks-retries-cursors-and-halts.md)
 - [A sweep on both sides of a market and a gtc waited for each other for two seconds](sweep-and-gtc-wait-for-each-other.md)
 - [A sweep's locks still pass 10 s between distant sites](sweep-duel-outlasts-the-patience.md)
 - [A sweep filled after a cancel by its client id had found none](sweep-fills-after-its-cancel-by-client-id.md)
 - [A sweep was given up while it still had time to try again](sweep-given-up-in-its-last-pause.md)
+- [A sweep for 5 was refused while the book showed 10](sweep-is-told-too-little-is-offered.md)
+- [A sweep paid 150 while lots stood at 101, and the audit passed it](sweep-pays-far-past-free-offers.md)
 - [A switch of just 4.5 s could be a millisecond late](switch-of-4500-ms-is-late.md)
 - [Switches that fired amid fills took gigabytes](switches-amid-fills-fill-memory.md)
 - [A third revocation fails the stop of a key that was never granted](third-revocation-fails-every-stop.md)
@@ -851,6 +866,7 @@ A file may still note a small limit of its fix.
 - [Small withdrawals reached the issuer with no payer](user-withdrawals-lose-their-payer.md)
 - [An order that had waited was both before and after another](waiter-is-both-before-and-after.md)
 - [A peer that was process 1 ignored a stop while it waited](waiting-container-ignores-stop.md)
+- [An ioc that had waited sold at 96, past a bid at 100](waiting-order-passes-a-later-sweeps-pick.md)
 - [Waiting replacements slowed every commit](waiting-replacements-slow-every-commit.md)
 - [Two waits for sweeps ended at the wrong time](waits-for-sweeps-had-wrong-ends.md)
 - [A watch showed an old order's fills going down](watch-of-old-order-goes-backwards.md)
