@@ -357,6 +357,26 @@ async fn pages_by_time_skip_no_trade_that_settles_out_of_turn() {
 }
 
 #[tokio::test]
+async fn a_statement_has_a_trade_that_is_dated_after_its_start_and_settled_before() {
+    let served = Served::start(Manner::Honest).await;
+    let (client, began) = (&served.client, served.brokers().ledger.time);
+    for time in [10, 60] {
+        {
+            let ledger = &mut served.brokers().ledger;
+            ledger.watermark.leads = vec![Lead { ms: 63, latest: began + 60 }];
+            (ledger.time, ledger.trade_time) = (ledger.time + 1, Some(began + time));
+        }
+        client.place(&trader(), Order::new(LIMIT, Ioc)).await.unwrap();
+    }
+    let made = client.statement(trader().account(), &[GroupId(1)], began + 50).await.unwrap();
+    let trades = made.assets[0].commits.iter().flat_map(|it| it.settled_trades(client.genesis()));
+    assert_eq!(Vec::from_iter(trades.map(|it| it.time - began)), [60]);
+    let mut csv = Vec::new();
+    made.write_csv(client.genesis(), &mut csv).unwrap();
+    statement::verify(client.genesis(), &csv).unwrap();
+}
+
+#[tokio::test]
 async fn pruned_history_from_before_a_start_cuts_nothing_short() {
     let served = Served::start(Manner::Honest).await;
     let (client, account, assets) = (&served.client, trader().account(), [GroupId(1)]);

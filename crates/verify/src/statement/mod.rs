@@ -65,9 +65,10 @@ impl Statement {
     fn closing_read<'a>(&self, part: &'a AssetStatement) -> Option<&'a (RecordRef, Record)> {
         let closing = Some((self.account, part.closing.value));
         let reads = part.closing.proof.records().iter();
-        // Another caller may have read the same balance in that commit.
+        // That commit may also answer another caller, or a late copy of this statement's first read.
         let reads = reads.filter(|(_, it)| verify::balance_in(it) == closing);
-        reads.min_by_key(|(_, it)| !it.subject().is_some_and(requests::are_listed))
+        let rank = |id| (requests::are_listed(id), requests::are_as_closed(part, id));
+        reads.min_by_key(|(_, it)| std::cmp::Reverse(it.subject().map(rank)))
     }
 
     /// The undecided fills that `part` may leave out, though its closing read has waited for them (S2).

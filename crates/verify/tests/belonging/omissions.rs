@@ -149,6 +149,36 @@ fn statement_of(
 }
 
 #[test]
+fn a_statement_is_closed_by_the_read_that_pins_it_though_its_commit_answers_another() {
+    let Answer { id, facts, .. } = &CORPUS.case("ioc").answer;
+    let all = CORPUS.history.iter().map(|it| CORPUS.proven(it));
+    let whole = statement::verify(&CORPUS.genesis, &statement_of(facts.owner, id.group, all));
+    let mut made = whole.unwrap();
+    let part = &mut made.assets[0];
+    let mut earlier = statement::EarlierRequests::behind(&CORPUS.genesis, &[]);
+    for start in 1..part.commits.len() {
+        earlier = statement::EarlierRequests::behind(&CORPUS.genesis, &part.commits[start..]);
+        if earlier.may_be_at(part.commits[start - 1].proven.header().time) {
+            part.commits.drain(..start).rev().for_each(|it| _ = earlier.take(&it));
+            break;
+        }
+    }
+    part.earlier = earlier.oldest_first();
+    let tags = [statement::closing_tag(id.tag), statement::pinning_tag(part).unwrap()];
+    let reads = tags.map(|tag| Record::Reading {
+        id: ActionId { tag, ..*id },
+        query: Query::Balances(vec![facts.owner]).into(),
+        reading: Reading::Balances(vec![part.closing.value]),
+    });
+    let at = (id.group, part.closing.proof.header().height, 1);
+    let commit = fixture::certify(&CORPUS.genesis, at, Digest::ZERO, &reads);
+    part.closing.proof = CORPUS.proven(&commit.extract(&[0, 1]));
+    let mut csv = Vec::new();
+    made.write_csv(&CORPUS.genesis, &mut csv).unwrap();
+    statement::verify(&CORPUS.genesis, &csv).unwrap();
+}
+
+#[test]
 fn a_statement_cannot_leave_out_a_signed_request() {
     for name in ["ioc", "transfer", "cancel", "nothing to cancel", "grant", "replacement"] {
         let Answer { id, admitted, facts, .. } = &CORPUS.case(name).answer;
