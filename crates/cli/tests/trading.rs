@@ -457,6 +457,16 @@ fn a_repeat_gets_the_first_answer_although_the_first_try_has_changed_what_it_nam
 }
 
 #[test]
+fn an_edit_that_ends_its_order_and_places_nothing_fails_and_says_so() {
+    let dev = Dev::start();
+    dev.id("alice", "sell BTC/EUR 1 60000");
+    let bid = dev.id("alice", "buy BTC/EUR 1 59000");
+    let said = "the old order has ended, and nothing has taken its place";
+    dev.fails("alice", &format!("edit {bid} --price 60000"), said);
+    assert_eq!(dev.open_orders("alice"), 1);
+}
+
+#[test]
 fn an_edit_keeps_what_it_does_not_name_and_tells_all_that_it_did() {
     let dev = Dev::start();
     let bid = dev.id("bob", "buy BTC/EUR 1 59000 --tif post-only --expires-in 1h");

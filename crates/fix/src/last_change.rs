@@ -53,6 +53,7 @@ impl Trading {
         time: Millis,
     ) -> Option<Refusal> {
         let mut change = order.replacement.take_if(|it| it.ends_order())?;
+        self.report_if_arriving(wire, order, time);
         let old = std::mem::replace(&mut order.terms, change.terms).name;
         order.terms.limit.lots = order.terms.limit.lots.max(order.filled);
         let mut report = order.report(&self.genesis, '5', &wire.exec_id(), time);

@@ -87,7 +87,8 @@ impl Trading {
         // An order that may rest ends with a Closed record, or its last fill.
         let Some(mut order) = wire.state.holding(unfilled) else { return };
         if let Some(change) = order.replacement_by(unfilled).filter(|it| it.awaits_receipt()) {
-            let why = Cause::TooLate.because(reason.unwrap_or(Reason::NothingToReplace));
+            let why = Cause::TooLate
+                .because(Completed::explain_unplaced(reason.or(Some(Reason::NothingToReplace))));
             change.end_order(&why.text, time);
             return match order.parts.is_empty() {
                 true => self.end(wire, order, (End::Canceled, why), time),
@@ -137,8 +138,13 @@ impl Trading {
         if wire.state.arriving.is_empty() {
             return;
         }
-        let order = wire.state.holding(part).filter(|it| wire.state.arriving.contains(&it.number));
-        if let Some(order) = order {
+        if let Some(order) = wire.state.holding(part) {
+            self.report_if_arriving(wire, &order, time);
+        }
+    }
+
+    pub fn report_if_arriving(&self, wire: &mut Wire, order: &Order, time: Millis) {
+        if wire.state.arriving.contains(&order.number) {
             wire.change(Change::Arrived(order.number));
             wire.report(order.report(&self.genesis, '0', &format!("N-{}", order.order_id()), time));
         }

@@ -253,6 +253,12 @@ impl Completed {
             other => other.to_string(),
         }
     }
+
+    /// The words for a replacement that has ended its old order, and has neither traded nor rested.
+    pub fn explain_unplaced(reason: Option<Reason>) -> String {
+        let why = reason.map_or("nothing was offered at its price".to_owned(), Completed::explain);
+        format!("the old order has ended, and nothing has taken its place, since {why}")
+    }
 }
 
 /// An order has left the book unfilled or part filled. Nothing fills after this record (O4).

@@ -259,6 +259,19 @@ impl Facts {
         })
     }
 
+    /// Says so, and why, if it is an edit that has ended its old order, and has neither traded nor rested.
+    pub fn unplaced(&self) -> Option<String> {
+        let action = self.signed.as_ref().map(|it| &it.action);
+        let is_edit = self.replaced.is_some()
+            || matches!(action, Some(Action::Place(order)) if order.replaces.is_some());
+        match self.effect {
+            Effect::Order(OrderFacts { filled: 0, resting: 0, reason, .. }) if is_edit => {
+                Some(harbourline_types::Completed::explain_unplaced(reason))
+            }
+            _ => None,
+        }
+    }
+
     /// Whether the trades must be fetched fill by fill.
     pub fn is_paged(&self) -> bool {
         self.totals.is_some()

@@ -206,7 +206,7 @@ impl Acting {
         if let Err(error) = Save::write(file, (&self.online, client), &answer).await {
             eprintln!("warning: {error:#}; try `harbourline fate {} --save FILE`", answer.id);
         }
-        result.map(drop).map_err(Into::into)
+        result?.facts.unplaced().map_or(Ok(()), |why| Err(anyhow!(why)))
     }
 }
 

@@ -289,3 +289,20 @@ fn a_change_whose_order_is_cancelled_for_it_is_rejected_only_if_something_else_c
         };
     }
 }
+
+#[test]
+fn an_order_is_new_before_a_replacement_that_places_nothing_which_says_why() {
+    let (mut rig, live) = Rig::at(Claiming);
+    note_admitted(&mut rig.wire, live[0].1);
+    let [Sent(_, id, _)] = rig.ask(&replace("b", "a", "1", 61)).sign(BASE);
+    let (owner, receipt) = (rig.wire.state.account, RecordRef { group: BASE, height: 1, index: 0 });
+    rig.record(Record::Escrowed(Escrowed { id, owner, amount: 0, offer: None, claiming: true }));
+    let reason = Some(Reason::InDoubt);
+    let done = Completed { id, owner, receipt, fills: vec![], filled: 0, resting: 0, reason };
+    rig.record(Record::Completed(done)).close(&live[0], CloseCause::Replaced).expect(&[
+        "150=0|11=a|39=0",
+        "150=5|11=b|41=a",
+        "150=4|11=b|58=the old order has ended, and nothing has taken its place, since a fill of \
+         the order that it replaces is in doubt",
+    ]);
+}
