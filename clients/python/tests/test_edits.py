@@ -1,10 +1,11 @@
 """An edit counts only what has traded, whatever becomes of the old order's fills (O3)."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from decimal import Decimal as D
 from functools import partial
+from typing import Any
 
 import pytest
 from conftest import Dev, NewTrader
@@ -72,3 +73,16 @@ async def test_an_edit_of_a_replacement_is_repeated_after_fills_and_reductions(
         order = await edit(amount, price)
         assert (await edit(amount, price)).id == order.id
         assert [it.id for it in await maker.fetch_open_orders(market)] == [order.id]
+
+
+@pytest.mark.parametrize(("side", "price"), [("sell", 1010), ("buy", 1000)])
+async def test_an_edit_with_no_side_rounds_by_its_orders(
+    exchange: Callable[..., Any], side: str, price: int
+) -> None:
+    own = await exchange()
+    order = await own.create_order("BTC/EUR", "limit", side, 0.1, 2000, {"clientOrderId": "a"})
+    for id, params in ((None, {"clientOrderId": "a"}), (order["id"], None)):
+        order = await own.edit_order(
+            id and order["id"], "BTC/EUR", "limit", None, None, 1005, params
+        )
+        assert order["price"] == price

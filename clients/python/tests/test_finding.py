@@ -56,3 +56,15 @@ async def test_a_sweeps_leg_is_found_though_its_home_is_ahead(dev: Dev, trader: 
     for leg in LEGS:
         found = await taker.fetch_order(swept.id, leg.symbol)
         assert (found.symbol, found.status, found.filled) == (leg.symbol, "closed", leg.amount)
+
+
+async def test_a_key_with_grants_in_just_its_market_learns_that_a_name_is_unused(
+    dev: Dev, trader: NewTrader
+) -> None:
+    owner, key = await trader(), hl.Key.generate()
+    await owner.grant_key(key.public, ["BTC", "EUR"])
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as bot:
+        with pytest.raises(hl.OrderNotFound):
+            await bot.fetch_order_by_client_id("unused", "BTC/EUR")
+        with pytest.raises(hl.Private):
+            await bot.fetch_order_by_client_id("unused", "GOLD/EUR")

@@ -28,6 +28,7 @@ from liar import (
     records,
     silence,
 )
+from test_pruned import prune_all
 
 import harbourline as hl
 import harbourline.ccxt.pro
@@ -266,6 +267,18 @@ async def test_an_order_has_the_time_of_its_receipt(trader: NewTrader) -> None:
     for _ in range(5):
         order = await client.create_order(MARKET, "limit", "buy", "0.1", 10)
         assert order.timestamp == (await client.fetch_receipt(order.id)).timestamp
+
+
+async def test_an_owner_whose_receipt_is_pruned_is_not_sent_for_another_key(
+    trader: NewTrader, liar: Liar
+) -> None:
+    owner = await trader([liar.url], timeout=600)
+    offer = await owner.create_order(MARKET, "limit", "sell", 1, 1000)
+    await prune_all(liar, owner)
+    await owner.cancel_order(offer.id)
+    with pytest.raises(hl.NotKept) as raised:
+        await owner.prove("cancel", offer.id)
+    assert "owner" not in str(raised.value)
 
 
 async def test_a_private_answer_is_found_through_its_fate(trader: NewTrader, liar: Liar) -> None:

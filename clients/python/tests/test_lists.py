@@ -175,3 +175,11 @@ async def test_a_page_of_orders_ends_at_a_time_that_both_groups_have_passed(
     (bid,) = await client.fetch_orders(MARKET, 0)
     (later,) = await client.create_orders([ask(2000)])
     assert later.timestamp > bid.timestamp
+
+
+async def test_an_open_order_lists_the_trades_that_came_after_its_answer(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    offer = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    bought = await taker.create_order(MARKET, "limit", "buy", "0.4", 1000, time_in_force="IOC")
+    for order in (offer, await maker.fetch_order(offer.id)):
+        assert [it.id async for it in maker.fetch_order_trades(order)] == [bought.trades[0].id]

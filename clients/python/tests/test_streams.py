@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import aclosing
 from decimal import Decimal as D
+from functools import partial
 
 import pytest
 from conftest import Dev, NewTrader
@@ -136,3 +137,36 @@ async def test_trades_resume_and_page_from_inside_one_fill(trader: NewTrader) ->
     public = await maker.fetch_trades(MARKET, limit=250)
     assert [trade.id for trade in public] == ids
     assert await maker.fetch_trades(MARKET, after=public[9].cursor, limit=5) == public[10:15]
+
+
+async def test_a_watch_of_trades_starts_after_what_a_balance_has_shown(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    buy = partial(taker.create_order, MARKET, "limit", "buy", "0.01", 1000, time_in_force="IOC")
+    async with asyncio.timeout(120):
+        for _ in range(20):
+            # The second trade comes too soon after the first to be published at once.
+            await buy()
+            await buy()
+            await taker.fetch_balance(["BTC"])
+            async with aclosing(taker.watch_trades(MARKET)) as watch:
+                told, later = await asyncio.gather(anext(watch), buy())
+                assert [it.id for it in told] == [later.trades[0].id]
+
+
+async def test_a_watch_tells_each_leg_of_a_sweep_once(trader: NewTrader) -> None:
+    maker, taker = await trader(), await trader()
+    legs = [
+        hl.Leg(MARKET, "sell", "0.01", 1000),
+        hl.Leg("GOLD/EUR", "sell", "0.1", 1000),
+        hl.Leg("GOLD/BTC", "sell", "0.1", "0.03"),
+    ]
+    for leg in legs:
+        await maker.create_order(leg.symbol, "limit", "buy", 30 * D(leg.amount), leg.price)
+    async with asyncio.timeout(120), aclosing(taker.watch_orders(began=taker._core.now())) as watch:
+        sweeps = [(await taker.sweep(legs)).id for _ in range(30)]
+        closes = list[tuple[str, str]]()
+        while len(closes) < len(sweeps) * len(legs):
+            order = await anext(watch)
+            closes += [(order.id, order.symbol or "")] * (order.status == "closed")
+    assert sorted(closes) == sorted((id, leg.symbol) for id in sweeps for leg in legs)

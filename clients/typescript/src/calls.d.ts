@@ -180,7 +180,11 @@ escrowed: string, total: string,
 /**
  * The number of the account's last change in this asset.
  */
-sequence: number, time: number, };
+sequence: number, time: number,
+/**
+ * Undecided fills that it leaves out. In a history, only the newest balance names them.
+ */
+inDoubt: Array<string>, };
 
 export type Balances = {
 /**
@@ -360,7 +364,7 @@ resume: string | null,
  */
 filledLots: number | null, };
 
-export type Fate = { "fate": "notYet", admitBy: number, } | { "fate": "never" } | { "fate": "forgotten" } | { "fate": "pending", isInDoubt: boolean, } | { "fate": "answered", isOpen: boolean, filledLots: number, answer: Answer | null, refusal: string | null, };
+export type Fate = { "fate": "notYet", admitBy: number, } | { "fate": "never" } | { "fate": "forgotten" } | { "fate": "pending", isInDoubt: boolean, } | { "fate": "answered", isOpen: boolean, filledLots: number, answer: Answer | null, refusal: string | null, inDoubt: Array<string>, };
 
 /**
  * A broker's fee, on top of what each trade costs.
@@ -691,7 +695,7 @@ trades: Array<Trade>, brokerFee: Fee | null, timeInForce: TimeInForce | null, ex
  */
 reason: string | null, placedAt: number, changedAt: number,
 /**
- * Undecided fills that may have filled some of it.
+ * Undecided fills that may have filled some of it, or of the order that it replaced.
  */
 inDoubt: Array<string>, };
 
@@ -823,6 +827,14 @@ isPaged: boolean, tradeCount: number,
  * Why size was released that might have traded, as a code and in words.
  */
 reason: string | null, explanation: string | null,
+/**
+ * Says so, and why, if it is an edit that has ended the old order and placed nothing.
+ */
+unplaced: string | null,
+/**
+ * The undecided fills that hold `replaced.inFlight`, if they could be read.
+ */
+inDoubt: Array<string>,
 /**
  * After an edit, what the earlier orders had filled of `amount`.
  */
@@ -1004,7 +1016,7 @@ place: string,
  */
 sequence: string,
 /**
- * Whether it is the last with its `sequence`.
+ * Whether it is the last with its `sequence`, of those that a cursor leads to.
  */
 endsSequence: boolean, cursor: string, };
 
@@ -1056,6 +1068,10 @@ rows: Array<{ [key in string]: string }>,
  * The assets whose earlier history is not served.
  */
 pruned: Array<string>,
+/**
+ * Undecided fills that it leaves out, as its `closing` rows say.
+ */
+inDoubt: Array<string>,
 /**
  * CSV that carries its own certificates.
  */

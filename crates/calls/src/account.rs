@@ -2,18 +2,20 @@
 
 use crate::base_start::{Backlog, backlog};
 use crate::context::{Context, Moment, parse_some};
-use crate::failure::{Failure, Result, bad};
+use crate::failure::{Code, Failure, Result, bad};
 use crate::markets::page_size;
 use crate::shapes::{ById, InAssets, texts};
 use crate::table::Stream;
 use crate::units::Trade;
-use futures_util::{StreamExt, future::try_join_all, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use harbourline_client::{
-    AccountCommit, Bookmark, Error, SettledTrade, Start, TradePage, Unserved,
+    AccountCommit, AccountUpdate, Bookmark, Certified, Error, SettledTrade, Start, TradePage,
+    Unserved,
 };
-use harbourline_types::{Atoms, GroupId, Height, Millis, Record};
+use harbourline_types::{Atoms, FillId, GroupId, Height, Millis, Record};
 use std::collections::BTreeMap;
 use std::collections::HashMap;
+use std::future::ready;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 given! {
@@ -67,6 +69,8 @@ shown! {
         /// The number of the account's last change in this asset.
         pub sequence: u64,
         pub time: Millis,
+        /// Undecided fills that it leaves out. In a history, only the newest balance names them.
+        pub in_doubt: Vec<String>,
     }
 
     pub struct Balances {
@@ -131,6 +135,7 @@ fn balance(
     group: GroupId,
     [free, escrowed]: [Atoms; 2],
     (sequence, time): (u64, Millis),
+    in_doubt: &[FillId],
 ) -> Balance {
     let scale = cx.genesis[group].scale();
     let total = scale.format_wide(u128::from(free) + u128::from(escrowed));
@@ -141,7 +146,18 @@ fn balance(
         total,
         sequence,
         time,
+        in_doubt: texts(in_doubt),
     }
+}
+
+fn balance_read(cx: &Context, read: &Certified<harbourline_types::Balance>) -> Balance {
+    let (it, header) = (read.value, read.proof.header());
+    balance(cx, header.group, [it.free, it.escrowed], (it.sequence, header.time), &read.in_doubt())
+}
+
+fn balance_after(cx: &Context, commit: &AccountCommit, in_doubt: &[FillId]) -> Balance {
+    let (it, header) = (&commit.change, commit.proven.header());
+    balance(cx, header.group, [it.free, it.escrowed], (it.sequence, header.time), in_doubt)
 }
 
 pub async fn fetch_balance(cx: &Context, InAssets { assets }: InAssets) -> Result<Balances> {
@@ -154,13 +170,7 @@ pub async fn fetch_balance(cx: &Context, InAssets { assets }: InAssets) -> Resul
     let (each, left_out) = cx.read_each(&assets, read).await?;
     let in_doubt =
         std::collections::BTreeSet::from_iter(each.iter().flat_map(|it| it.1.in_doubt()));
-    let shown = each.into_iter().map(|(group, read)| {
-        let it = read.value;
-        (
-            cx.symbol(group),
-            balance(cx, group, [it.free, it.escrowed], (it.sequence, read.proof.header().time)),
-        )
-    });
+    let shown = each.iter().map(|(group, read)| (cx.symbol(*group), balance_read(cx, read)));
     Ok(Balances {
         assets: shown.collect(),
         is_consistent: is_whole.load(Relaxed),
@@ -173,8 +183,8 @@ fn settled(cx: &Context, it: &SettledTrade) -> Result<Trade> {
     cx.trade(&it.trade, it.time, Some(it.at))
 }
 
-fn change(cx: &Context, commit: &AccountCommit) -> Result<Change> {
-    let (header, change) = (commit.proven.header(), &commit.change);
+fn change(cx: &Context, commit: &AccountCommit, in_doubt: &[FillId]) -> Result<Change> {
+    let header = commit.proven.header();
     let scale = cx.genesis[header.group].scale();
     let (mut transfers, mut pooled) = (Vec::new(), None);
     for (_, record) in commit.records() {
@@ -190,12 +200,7 @@ fn change(cx: &Context, commit: &AccountCommit) -> Result<Change> {
         }
     }
     Ok(Change {
-        balance: balance(
-            cx,
-            header.group,
-            [change.free, change.escrowed],
-            (change.sequence, header.time),
-        ),
+        balance: balance_after(cx, commit, in_doubt),
         time: header.time,
         trades: commit
             .settled_trades(&cx.genesis)
@@ -213,7 +218,9 @@ pub async fn fetch_history(cx: &Context, query: HistoryQuery) -> Result<History>
     cx.client.catch_up().await;
     let page =
         cx.client.history(asset, cx.account()?, query.before, page_size(query.limit)?).await?;
-    let changes = page.commits.iter().map(|it| change(cx, it)).collect::<Result<_>>()?;
+    let mut doubts = &page.in_doubt[..];
+    let changes = page.commits.iter().map(|it| change(cx, it, std::mem::take(&mut doubts)));
+    let changes = changes.collect::<Result<_>>()?;
     Ok(History { changes, earlier: page.next, in_doubt: texts(page.in_doubt) })
 }
 
@@ -237,10 +244,18 @@ pub async fn sequence_at(cx: &Context, asset: GroupId, began: &Moment) -> Result
     Ok(sequence)
 }
 
-pub async fn commits(cx: &Context, asset: GroupId, after: u64) -> Result<Stream<AccountCommit>> {
+async fn updates(cx: &Context, asset: GroupId, after: u64) -> Result<Stream<AccountUpdate>> {
     let watch = cx.client.watch_account(asset, cx.account()?, Some(after)).await?;
-    Ok(stream::unfold(watch, |mut it| async { Some((it.next().await.map_err(Into::into), it)) })
-        .boxed())
+    let updates = stream::unfold(watch, |mut it| async { Some((it.next_update().await, it)) });
+    Ok(updates.map(|it| Ok(it?)).boxed())
+}
+
+/// A commit, with the undecided fills that the account's changes so far leave out.
+pub type Commit = (AccountCommit, Vec<FillId>);
+
+pub async fn commits(cx: &Context, asset: GroupId, after: u64) -> Result<Stream<Commit>> {
+    let with_commit = |it: AccountUpdate| ready(Ok(it.commit.map(|commit| (commit, it.in_doubt))));
+    Ok(updates(cx, asset, after).await?.try_filter_map(with_commit).boxed())
 }
 
 pub async fn watch_account(
@@ -253,18 +268,22 @@ pub async fn watch_account(
         None => sequence_at(cx, asset, &began).await?,
     };
     let (commits, cx) = (commits(cx, asset, after).await?, cx.clone());
-    Ok(commits.map(move |commit| change(&cx, &commit?)).boxed())
+    Ok(commits.map(move |it| it.and_then(|(commit, doubts)| change(&cx, &commit, &doubts))).boxed())
 }
 
 pub async fn watch_balance(cx: &Context, InAsset { asset }: InAsset) -> Result<Stream<Balance>> {
     let group = cx.asset(&asset).await?;
     let read = cx.client.balance(group, cx.account()?).await?;
-    let (now, time) = (read.value, read.proof.header().time);
-    let first = balance(cx, group, [now.free, now.escrowed], (now.sequence, time));
-    let (commits, cx) = (commits(cx, group, now.sequence).await?, cx.clone());
-    let later = commits.map(move |commit| {
-        let AccountCommit { change: it, proven } = commit?;
-        Ok(balance(&cx, group, [it.free, it.escrowed], (it.sequence, proven.header().time)))
+    let first = balance_read(cx, &read);
+    let (updates, cx) = (updates(cx, group, first.sequence).await?, cx.clone());
+    let mut last = first.clone();
+    let later = updates.try_filter_map(move |AccountUpdate { commit, in_doubt }| {
+        last = match commit {
+            Some(commit) => balance_after(&cx, &commit, &in_doubt),
+            None if texts(&in_doubt) == last.in_doubt => return ready(Ok(None)),
+            None => Balance { in_doubt: texts(in_doubt), ..last.clone() },
+        };
+        ready(Ok(Some(last.clone())))
     });
     Ok(stream::iter([Ok(first)]).chain(later).boxed())
 }
@@ -462,7 +481,7 @@ pub async fn watch_my_trades(cx: &Context, watch: TradeWatch) -> Result<Stream<T
     let cx = cx.clone();
     let trades = stream::select_all(each).flat_map(move |commit| {
         let commit = match commit {
-            Ok(commit) => commit,
+            Ok((commit, _)) => commit,
             Err(failure) => return stream::iter(vec![Err(failure.resumed_at(&mark))]),
         };
         let mut shown = Vec::new();
@@ -486,5 +505,10 @@ pub async fn fetch_order_trades(cx: &Context, ById { id }: ById) -> Result<Vec<T
     let id = cx.id(&id).await?;
     let mut life = crate::lives::find(cx, id).await?.ok_or(Error::NotOpen(id))?;
     life.check_trades(cx, id).await?;
+    if !life.doubts().is_empty() {
+        let fills = texts(life.doubts()).join(" ");
+        let why = format!("{id} may also have traded in the fills in doubt {fills}");
+        return Err(Code::Unavailable.because(why));
+    }
     life.trades().map(|it| settled(cx, it)).collect()
 }

@@ -71,6 +71,10 @@ shown! {
         /// Why size was released that might have traded, as a code and in words.
         pub reason: Option<String>,
         pub explanation: Option<String>,
+        /// Says so, and why, if it is an edit that has ended the old order and placed nothing.
+        pub unplaced: Option<String>,
+        /// The undecided fills that hold `replaced.inFlight`, if they could be read.
+        pub in_doubt: Vec<String>,
         /// After an edit, what the earlier orders had filled of `amount`.
         pub counted: Option<String>,
         /// The order that it replaced, if that had traded.
@@ -236,9 +240,9 @@ impl Context {
         Ok(match facts.effect {
             Effect::Order(order) => {
                 let placed_at = self.placed_at(answer).await;
-                Answer::Placed(
-                    Placed { placed_at, ..self.placed(answered, answer, &order)? }.into(),
-                )
+                let in_doubt = self.doubts_of_replaced(answer).await;
+                let placed = self.placed(answered, answer, &order)?;
+                Answer::Placed(Placed { placed_at, in_doubt, ..placed }.into())
             }
             Effect::Cancelled { order, filled, released } => {
                 self.taken_back(answered, order, [Some(filled), Some(released), None]).await
@@ -281,6 +285,19 @@ impl Context {
                 return Err(Error::ClientIdUsed { first, answer: answer.clone().into() }.into());
             }
         })
+    }
+
+    /// The edit has run, so no failure may take the place of its answer. A read would show a sealer's key.
+    async fn doubts_of_replaced(&self, answer: &client::Answer) -> Vec<String> {
+        let Some(old) = answer.facts.replaced.filter(|it| it.reserved > 0 && !self.manner.seals)
+        else {
+            return Vec::new();
+        };
+        let read = self.client.read(old.order.group, harbourline_types::Query::Fate(old.order));
+        match client::rt::timeout(std::time::Duration::from_secs(3), read).await {
+            Ok(Ok(fate)) => texts(fate.in_doubt()),
+            _ => Vec::new(),
+        }
     }
 
     async fn placed_at(&self, answer: &client::Answer) -> Option<Millis> {
@@ -412,7 +429,9 @@ impl Context {
             trades: facts.trades.iter().map(trade).collect::<Result<_>>()?,
             is_paged: facts.is_paged(),
             reason: order.reason.map(word),
-            explanation: order.reason.map(Completed::explain),
+            explanation: facts.unplaced().or(order.reason.map(Completed::explain)),
+            unplaced: facts.unplaced(),
+            in_doubt: Vec::new(),
             counted: facts.replaced.and_then(|it| size(it.counted)),
             own_offers_cancelled: texts(&facts.own_offers),
             own_offers_ending: texts(&facts.own_offers_ending),

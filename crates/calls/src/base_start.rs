@@ -44,7 +44,7 @@ async fn whole_balances(cx: &Context, assets: [GroupId; 2]) -> Result<[Balance; 
 }
 
 /// Shows `visit` the account's commits back from `height`, until it returns false.
-async fn walk(
+pub async fn walk(
     cx: &Context,
     (asset, mut height): (GroupId, Height),
     mut visit: impl FnMut(&AccountCommit) -> Result<bool>,

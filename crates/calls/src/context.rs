@@ -162,6 +162,7 @@ pub struct Context {
 pub struct Manner {
     pub has_turn: bool,
     pub dates_orders: bool,
+    pub seals: bool,
     /// How long before the call a stream is to begin.
     pub ago: Duration,
     /// What the client had seen by then.

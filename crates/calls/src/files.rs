@@ -136,6 +136,8 @@ shown! {
         pub rows: Vec<BTreeMap<String, String>>,
         /// The assets whose earlier history is not served.
         pub pruned: Vec<String>,
+        /// Undecided fills that it leaves out, as its `closing` rows say.
+        pub in_doubt: Vec<String>,
         /// CSV that carries its own certificates.
         pub file: String,
     }
@@ -332,7 +334,10 @@ pub async fn fetch_statement(
         .rows(&cx.genesis)
         .map(|row| row.map(|(name, cell)| (name.to_owned(), cell)).collect())
         .collect();
-    Ok(Statement { rows, pruned, file: write(cx, &mut CheckedFile::statement(statement)).await? })
+    let doubts = statement.assets.iter().flat_map(|part| statement.in_doubt(part));
+    let in_doubt = texts(std::collections::BTreeSet::from_iter(doubts));
+    let file = write(cx, &mut CheckedFile::statement(statement)).await?;
+    Ok(Statement { rows, pruned, in_doubt, file })
 }
 
 pub async fn fetch_claims(cx: &Context, ById { id }: ById) -> Result<Vec<Claim>> {

@@ -39,8 +39,10 @@ pub struct Life {
     /// What its close said that it had filled, and whether that released any of it.
     close: Option<(Lots, bool)>,
     pub is_older_than_history: bool,
-    /// The undecided fills of the read that its history was walked back from.
-    in_doubt: Vec<types::FillId>,
+    /// The undecided fills of the last read that its history rests on.
+    pub in_doubt: Vec<types::FillId>,
+    /// Those that may yet add to `counted`.
+    count_in_doubt: Vec<types::FillId>,
 }
 
 fn order_of(record: &Record) -> Option<ActionId> {
@@ -254,6 +256,28 @@ pub async fn find_from(
     Ok(None)
 }
 
+/// What `order` has traded since the record at `start`, and the fills in doubt that this leaves out.
+async fn traded_after(
+    cx: &Context,
+    order: ActionId,
+    start: RecordRef,
+) -> Result<(Lots, Vec<types::FillId>)> {
+    let head = cx.client.balance(order.group, cx.account()?).await?;
+    let (mut lots, mut has_closed) = (0, false);
+    let add = |commit: &AccountCommit| {
+        let trades = commit.trades(&cx.genesis).into_iter();
+        let late = trades.filter(|(at, it)| *at > start && it.order == order);
+        lots += late.map(|it| it.1.lots).sum::<Lots>();
+        has_closed |=
+            commit.records().any(|it| matches!(&it.1, Record::Closed(it) if it.order == order));
+        Ok(commit.change.previous >= start.height)
+    };
+    match crate::base_start::walk(cx, (order.group, head.value.height), add).await? {
+        Some(cut) => Err(Error::from(cut).into()),
+        None => Ok((lots, if has_closed { Vec::new() } else { head.in_doubt() })),
+    }
+}
+
 pub async fn find(cx: &Context, id: ActionId) -> Result<Option<Life>> {
     cx.account()?;
     cx.client.catch_up().await;
@@ -370,8 +394,24 @@ impl Life {
             && let Record::Effects(effects) = cx.client.record(at).await?.value
         {
             self.counted = effects.replaced.map(|it| it.counted);
+            // An edit that such fills have kept out of the book is answered before they end.
+            let is_kept_out = self.reason == Some(Reason::Contended)
+                || self.receipt.as_ref().is_some_and(|it| it.0.amount == 0);
+            let counts = self.signed.as_ref().is_some_and(|it| !it.is_full_size);
+            if let Some(old) =
+                effects.replaced.filter(|it| it.reserved > 0 && is_kept_out && counts)
+            {
+                let (late, in_doubt) = traded_after(cx, old.order, at).await?;
+                self.counted = Some(old.counted + late);
+                self.count_in_doubt = if late < old.reserved { in_doubt } else { Vec::new() };
+            }
         }
         Ok(())
+    }
+
+    /// The undecided fills that may add to its own trades.
+    pub fn doubts(&self) -> &[types::FillId] {
+        if self.has_ended { &[] } else { &self.in_doubt }
     }
 
     /// Fails if its certified trades go past what was signed, which takes several faulty members.
@@ -500,7 +540,7 @@ impl Life {
                 .iter()
                 .map(|it| cx.trade(&it.trade, it.time, Some(it.at)))
                 .collect::<Result<_>>()?,
-            in_doubt: texts(self.in_doubt.iter().filter(|_| is_open)),
+            in_doubt: texts(if is_open { &self.in_doubt } else { &self.count_in_doubt }),
             market: units.name.clone(),
             side: limit.side.into(),
             status,

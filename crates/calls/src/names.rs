@@ -4,11 +4,11 @@ use crate::answers::TakenBack;
 use crate::context::{Context, parse};
 use crate::failure::{Code, Failure, Result, bad};
 use crate::lives::{self, Walk};
-use crate::orders::{Order, details, open_by_id, show_open};
+use crate::orders::{Order, closing, details, open_by_id, show_open};
 use crate::shapes::{ById, Side};
 use crate::units::Units;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use harbourline_client::{Answer, Error, Options, SubmitError, rt};
+use harbourline_client::{Answer, Certified, Error, Options, SubmitError, rt};
 use harbourline_types::{
     self as types, Action, ActionId, ClientId, Fate, GroupId, Limit, MarketId, Millis, NamedOrder,
     OrderDetail, Reason, Record, Which, limits,
@@ -120,13 +120,13 @@ async fn open_in(
     cx: &Context,
     (group, client_id): (GroupId, ClientId),
     market: Option<&Units>,
-) -> Result<Vec<OrderDetail>> {
+) -> Result<Certified<Vec<OrderDetail>>> {
     let trader = cx.trader()?;
     let signer = Some(trader.public_key()).filter(|it| *it != trader.account());
-    let mut held =
-        details(cx, group, Which::Named { signer, client_id: client_id.into() }).await?.value;
-    held.retain(|it| market.is_none_or(|units| cx.is_named(it.open.limit.market, &units.name)));
-    Ok(held)
+    let mut read = details(cx, group, Which::Named { signer, client_id: client_id.into() }).await?;
+    let is_wanted = |id| market.is_none_or(|units| cx.is_named(id, &units.name));
+    read.value.retain(|it| is_wanted(it.open.limit.market));
+    Ok(read)
 }
 
 async fn open_named(
@@ -134,15 +134,29 @@ async fn open_named(
     client_id: ClientId,
     market: Option<&Units>,
 ) -> Result<Option<OrderDetail>> {
-    only(search(cx, market, |it| open_in(cx, (it, client_id), market)).await?, client_id)
+    let look_in = |group| async move { Ok(open_in(cx, (group, client_id), market).await?.value) };
+    only(search(cx, market, look_in).await?, client_id)
 }
 
 pub async fn fetch_open_order(cx: &Context, named: ByClientId) -> Result<Option<Order>> {
     let (client_id, market) = (parse(&named.client_id)?, cx.some_market(&named.market).await?);
-    match open_named(cx, client_id, market.as_deref()).await? {
-        Some(detail) => Ok(show_open(cx, detail, None).await?.pop()),
-        None => Ok(None),
-    }
+    let market = market.as_deref();
+    let look_in = |group| async move {
+        let (read, mut found) = (open_in(cx, (group, client_id), market).await?, Vec::new());
+        for detail in read.value.iter().cloned() {
+            found.extend(show_open(cx, detail, &read).await?);
+        }
+        if found.is_empty()
+            && !read.in_doubt().is_empty()
+            && let Some(half) = half_in(cx, group).await?
+            && let Some(id) = holder(cx, client_id, half, false).await?
+        {
+            let closing = closing(cx, id).await?;
+            found.extend(closing.filter(|it| market.is_none_or(|of| of.name == it.market)));
+        }
+        Ok(found)
+    };
+    only(search(cx, market, look_in).await?, client_id)
 }
 
 /// The action that holds a client id. No read finds one that has ended, but an order that has expired
@@ -383,7 +397,12 @@ pub async fn fetch_order_by_client_id(cx: &Context, named: ByClientId) -> Result
     let mut found = search(cx, market, |it| held_in(it, true)).await?;
     // A sweep's client id is held by its home, which need be no part of the market.
     if found.is_empty() && market.is_some() {
-        found = search(cx, None, |it| held_in(it, !is_near(it))).await?;
+        let unless_ungranted = |group| async move {
+            held_in(group, !is_near(group))
+                .await
+                .or_else(|it| if it.lacks_grant() { Ok(Vec::new()) } else { Err(it) })
+        };
+        found = search(cx, None, unless_ungranted).await?;
     }
     let why = || format!("no order of the last day has the client id {client_id}");
     only(found, client_id)?.ok_or_else(|| Code::NotFound.because(why()))
@@ -410,7 +429,7 @@ async fn by_look_up(
             let Some(half) = half_in(cx, group).await? else { return Ok(Vec::new()) };
             let Some(id) = last_holder(cx, client_id, half).await? else { return Ok(Vec::new()) };
             until_decided(cx, id).await?;
-            open_in(cx, (group, client_id), market).await
+            Ok(open_in(cx, (group, client_id), market).await?.value)
         };
         open = only(search(cx, market, decided).await?, client_id)?;
     }

@@ -1,6 +1,6 @@
 //! The stream of an account's orders.
 
-use crate::account::{commits, readable, sequence_at};
+use crate::account::{Commit, commits, readable, sequence_at};
 use crate::answers::Status;
 use crate::context::{Context, Moment};
 use crate::failure::Result;
@@ -52,9 +52,7 @@ struct Following {
     read_at: HashMap<ActionId, Height>,
     /// The last such read. An order that it did not show had ended by then.
     last_read: Height,
-    /// A sweep's legs may settle in different commits, and each one's end is told once.
-    ended_legs: HashMap<ActionId, Vec<Order>>,
-    commits: Stream<AccountCommit>,
+    commits: Stream<Commit>,
 }
 
 impl Following {
@@ -66,8 +64,7 @@ impl Following {
             read_at.extend(page.value.iter().map(|it| (it.open.id, last_read)));
             lives.all.extend(page.value.into_iter().map(|it| (it.open.id, it.into())));
         }
-        let ended_legs = HashMap::new();
-        Ok(Following { cx: cx.clone(), lives, read_at, last_read, ended_legs, commits })
+        Ok(Following { cx: cx.clone(), lives, read_at, last_read, commits })
     }
 
     fn into_stream(self) -> Stream<Vec<WatchedOrder>> {
@@ -91,7 +88,7 @@ impl Following {
 
     async fn next(&mut self) -> Result<Vec<WatchedOrder>> {
         let (cx, asset) = (&self.cx.clone(), self.lives.asset());
-        let mut commit = self.commits.next().await.ok_or(Error::Closed)??;
+        let (mut commit, in_doubt) = self.commits.next().await.ok_or(Error::Closed)??;
         let (height, touched) =
             (commit.proven.header().height, lives::touched(&cx.genesis, &commit));
         // A stream's commit has no requests, and only they show a new order's terms.
@@ -107,17 +104,19 @@ impl Following {
             let life = self.lives.all.remove(&id).filter(|it| !it.is_only_a_release());
             let Some(life) = life else { continue };
             let Some(mut life) = self.whole(id, life, height).await? else { continue };
+            life.in_doubt.clone_from(&in_doubt);
             let is_open = if life.has_start() {
                 let mut orders = life.orders(cx, asset, id).await?;
                 let is_open = orders.is_empty() || orders.iter().any(|it| it.status.is_open());
-                let told = self.ended_legs.remove(&id).unwrap_or_default();
-                let ended =
-                    Vec::from_iter(orders.iter().filter(|it| !it.status.is_open()).cloned());
-                if is_open && !ended.is_empty() {
-                    self.ended_legs.insert(id, ended);
-                }
+                // A sweep's legs may settle in different commits, and each is told in its own.
+                let settles_now = |leg: &Order| {
+                    commit.trades(&cx.genesis).iter().any(|(_, it)| {
+                        (it.order, it.side.into()) == (id, leg.side)
+                            && cx.is_named(it.id.market, &leg.market)
+                    })
+                };
                 orders.retain(|it| {
-                    !told.iter().any(|leg| (&leg.market, leg.side) == (&it.market, it.side))
+                    it.sweep.is_empty() || it.status != Status::Filled || settles_now(it)
                 });
                 changed.extend(orders.into_iter().map(|it| WatchedOrder::Whole(it.into())));
                 is_open

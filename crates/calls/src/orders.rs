@@ -69,7 +69,7 @@ shown! {
         pub reason: Option<String>,
         pub placed_at: Millis,
         pub changed_at: Millis,
-        /// Undecided fills that may have filled some of it.
+        /// Undecided fills that may have filled some of it, or of the order that it replaced.
         pub in_doubt: Vec<String>,
     }
 
@@ -103,7 +103,14 @@ shown! {
         Forgotten,
         Pending { is_in_doubt: bool },
         /// `answer` is `null` if that is private, a refusal, or cannot be had.
-        Answered { is_open: bool, filled_lots: u64, answer: Option<Box<Answer>>, refusal: Option<String> },
+        /// `filledLots` leaves out the fills `inDoubt`.
+        Answered {
+            is_open: bool,
+            filled_lots: u64,
+            answer: Option<Box<Answer>>,
+            refusal: Option<String>,
+            in_doubt: Vec<String>,
+        },
     }
 }
 
@@ -128,6 +135,7 @@ pub async fn fetch_fate(cx: &Context, ById { id }: ById) -> Result<Fate> {
     let id = cx.id(&id).await?;
     cx.client.catch_up().await;
     let standing = cx.client.fate(id).await?;
+    let in_doubt = texts(standing.fate.in_doubt());
     Ok(match standing.fate.value {
         types::Fate::NotYet => Fate::NotYet { admit_by: id.admit_by },
         types::Fate::Never => Fate::Never,
@@ -140,7 +148,13 @@ pub async fn fetch_fate(cx: &Context, ById { id }: ById) -> Result<Fate> {
                 Some(answer) => cx.answer(&answer).await.ok().map(Box::new),
                 None => None,
             };
-            Fate::Answered { is_open: open.is_some(), filled_lots: filled, answer, refusal }
+            Fate::Answered {
+                is_open: open.is_some(),
+                filled_lots: filled,
+                answer,
+                refusal,
+                in_doubt,
+            }
         }
     })
 }
@@ -177,11 +191,11 @@ pub async fn open_in(
 pub async fn show_open(
     cx: &Context,
     detail: OrderDetail,
-    read: Option<&Certified<Vec<OrderDetail>>>,
+    read: &Certified<Vec<OrderDetail>>,
 ) -> Result<Vec<Order>> {
     let id = detail.open.id;
     let mut orders = Life::from(detail).orders(cx, id.group, id).await?;
-    for (order, read) in orders.iter_mut().zip(read) {
+    for order in &mut orders {
         (order.changed_at, order.in_doubt) = (read.proof.header().time, texts(read.in_doubt()));
     }
     Ok(orders)
@@ -209,7 +223,7 @@ pub async fn fetch_open_orders(
     for page in each.into_iter().flat_map(|it| it.1) {
         in_doubt.extend(page.in_doubt());
         for detail in page.value.iter().cloned() {
-            orders.extend(show_open(cx, detail, Some(&page)).await?);
+            orders.extend(show_open(cx, detail, &page).await?);
         }
     }
     orders.retain(|it| name.as_ref().is_none_or(|name| it.market == *name));
@@ -219,8 +233,18 @@ pub async fn fetch_open_orders(
 
 pub async fn open_by_id(cx: &Context, id: ActionId) -> Result<Option<Order>> {
     let mut read = details(cx, id.group, Which::Id(id)).await?;
-    let Some(detail) = read.value.pop() else { return Ok(None) };
-    Ok(show_open(cx, detail, Some(&read)).await?.pop())
+    match read.value.pop() {
+        Some(detail) => Ok(show_open(cx, detail, &read).await?.pop()),
+        None if read.in_doubt().is_empty() => Ok(None),
+        None => closing(cx, id).await,
+    }
+}
+
+/// An order that is off the book, and cannot end while its fill is in doubt. Only history shows it.
+pub async fn closing(cx: &Context, id: ActionId) -> Result<Option<Order>> {
+    let Some(mut life) = crate::lives::find(cx, id).await? else { return Ok(None) };
+    let orders = life.orders(cx, id.group, id).await?;
+    Ok(orders.into_iter().find(|it| it.status.is_open() && !it.in_doubt.is_empty()))
 }
 
 pub async fn fetch_open_orders_by_id(
@@ -275,7 +299,7 @@ async fn placed_in(
                 .filter(|it| (since..=walk.reached).contains(&it.placed_at))
                 .cloned()
             {
-                let orders = show_open(cx, detail, Some(&page)).await?.into_iter();
+                let orders = show_open(cx, detail, &page).await?.into_iter();
                 found.extend(
                     orders.filter(|it| it.market == units.name && !listed.contains(&it.id)),
                 );

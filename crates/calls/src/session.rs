@@ -188,7 +188,7 @@ impl Session {
         let client = if call.seals { client.sealing() } else { client };
         let (has_turn, ago) = (call.turn.is_some(), call.ago_ms.map(span).unwrap_or_default());
         let (dates_orders, heights) = (call.dates_orders && !call.seals, call.heights.clone());
-        let manner = Manner { has_turn, dates_orders, ago, heights };
+        let manner = Manner { has_turn, dates_orders, seals: call.seals, ago, heights };
         Ok(Context::new(client, self.shared.clone(), trader, account.or(key), manner))
     }
 

@@ -17,7 +17,7 @@ use harbourline_client::{
 };
 use harbourline_types::limits::DELTAS_OF_A_MARKET;
 use harbourline_types::{
-    Feed, Fetch, Lots, Millis, Query, Reading, RecordRef, Ticks, Topic, Watermark,
+    Feed, Fetch, Height, Lots, Millis, Query, Reading, RecordRef, Ticks, Topic, Watermark,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -71,7 +71,7 @@ shown! {
         pub place: String,
         /// Trades that were published together share one. It is text, since it may pass 2^53.
         pub sequence: String,
-        /// Whether it is the last with its `sequence`.
+        /// Whether it is the last with its `sequence`, of those that a cursor leads to.
         pub ends_sequence: bool,
         pub cursor: String,
     }
@@ -172,6 +172,7 @@ impl Cursor {
                 .map(|it| row.trade.cursor = it.to_string())
                 .is_some()
         });
+        rows.last_mut().into_iter().for_each(|it| it.trade.ends_sequence = true);
         rows
     }
 }
@@ -515,6 +516,8 @@ struct Following {
     /// The last change that the market is known to have.
     end: u64,
     is_replaced: BoxFuture<'static, ()>,
+    /// What had settled by this height is from before the watch, though it is published later.
+    began_at: Height,
 }
 
 impl Following {
@@ -561,7 +564,10 @@ impl Following {
             };
             if let Progress::Link(Link::Delta(delta)) = progress {
                 let mut cut = None;
-                let rows = self.cursor.later(rows(&self.cx, &self.units, &delta, &mut cut).await?);
+                let mut rows = rows(&self.cx, &self.units, &delta, &mut cut).await?;
+                let prints = &delta.depth.trades;
+                rows.retain(|it| prints[it.place.1 as usize].record.height > self.began_at);
+                let rows = self.cursor.later(rows);
                 if cut == Some(Unserved::Away) {
                     return Err(Error::from(Unserved::Away).into());
                 }
@@ -577,13 +583,14 @@ pub async fn watch_trades(
     TapeWatch { market: name, after }: TapeWatch,
 ) -> Result<Stream<PublicTrade>> {
     let began = cx.moment().await?;
+    let mut began_at = 0;
     let (units, cursor) = match parse_some::<Cursor>(&after)? {
         Some(cursor) => (markets_from(cx, &name, cursor.place.0).await?[0].clone(), cursor),
         None => {
             let units = cx.look_up(&name, None).await?;
             let mut walk = Walk::new(cx, &units).await?;
             let (height, time) = began.in_group(units.pair.base, walk.read_at);
-            walk.page = 4;
+            (walk.page, began_at) = (4, height);
             while walk.next.is_some_and(|at| at.height > height)
                 && walk.delta(time).await?.is_some()
             {}
@@ -591,7 +598,8 @@ pub async fn watch_trades(
         }
     };
     let (cx, is_replaced) = (cx.clone(), pending().boxed());
-    let mut following = Following { cx, name, units, cursor, follower: None, end: 0, is_replaced };
+    let mut following =
+        Following { cx, name, units, cursor, follower: None, end: 0, is_replaced, began_at };
     let resuming = |it: &Following, failure: Failure| failure.resumed_at(it.cursor);
     following.start().await.map_err(|it| resuming(&following, it))?;
     let changes = stream::unfold(following, move |mut it| async move {
@@ -643,6 +651,15 @@ mod tests {
                 assert!(later.map(|it| it.place).eq(cursor.later(all()).iter().map(|it| it.place)));
             }
         }
+    }
+
+    #[test]
+    fn the_last_trade_that_a_cursor_leads_to_ends_its_sequence() {
+        let mut published = vec![row(9, (1, 0)), row(5, (1, 1))];
+        published[1].trade.ends_sequence = true;
+        let cursor = Cursor { place: (0, AFTER_ALL), shown: Some(published[1].rank()) };
+        let later = cursor.later(published);
+        assert!(later.iter().map(|it| (it.place, it.trade.ends_sequence)).eq([((1, 0), true)]));
     }
 
     #[test]

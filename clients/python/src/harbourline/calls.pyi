@@ -39,6 +39,8 @@ class Answer1(TypedDict):
     tradeCount: int
     reason: str | None
     explanation: str | None
+    unplaced: str | None
+    inDoubt: list[str]
     counted: str | None
     replaced: Replaced | None
     ownOffersCancelled: list[str]
@@ -106,6 +108,7 @@ class Balance(TypedDict):
     total: str
     sequence: int
     time: int
+    inDoubt: list[str]
 
 class Balances(TypedDict):
     assets: dict[str, Balance]
@@ -251,6 +254,7 @@ class Fate5(TypedDict):
     filledLots: int
     answer: Answer | None
     refusal: str | None
+    inDoubt: list[str]
 
 Fate: TypeAlias = Fate1 | Fate2 | Fate3 | Fate4 | Fate5
 
@@ -549,6 +553,8 @@ class Placed(TypedDict):
     tradeCount: int
     reason: str | None
     explanation: str | None
+    unplaced: str | None
+    inDoubt: list[str]
     counted: str | None
     replaced: Replaced | None
     ownOffersCancelled: list[str]
@@ -673,6 +679,7 @@ class Slip(TypedDict):
 class Statement(TypedDict):
     rows: list[dict[str, str]]
     pruned: list[str]
+    inDoubt: list[str]
     file: str
 
 class StatementQuery(TypedDict):

@@ -203,7 +203,7 @@ class Client(Reader):
         """Replaces an open order with one that has a new id, and differs only in what is given.
 
         `amount` is as the order shows it, and includes what has filled. If the edit is refused, the
-        old order stays.
+        old order stays. If that has ended and nothing was placed, the result's `unplaced` says so.
         """
         if type != "limit":
             raise BadRequest('an edit gives a "limit" order')

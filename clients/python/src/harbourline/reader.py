@@ -138,8 +138,9 @@ class Reader:
         told = await self._reads.fetchBalance({"assets": symbols(assets)})
         if assets is None:
             self._note_left_out(told["leftOut"])
-        doubts, is_whole = tuple(told["inDoubt"]), told["isConsistent"]
-        return {name: views.balance(it, is_whole, doubts) for name, it in told["assets"].items()}
+        doubts, is_whole = told["inDoubt"], told["isConsistent"]
+        each = told["assets"].items()
+        return {name: views.balance(it | {"inDoubt": doubts}, is_whole) for name, it in each}
 
     async def fetch_order_book(self, symbol: str, limit: int = 100) -> OrderBook:
         """The best `limit` levels of each half, up to 1,000."""
@@ -147,9 +148,10 @@ class Reader:
 
     async def fetch_open_orders(
         self, symbol: str | None = None, since: int | None = None, limit: int | None = None
-    ) -> list[Order]:
+    ) -> Listed[Order]:
         """Every open order, the last `limit`, or the first from `since`, oldest first.
 
+        An order that is off the book may still trade in the fills `in_doubt`.
         A page by `since` goes on to the end of its last millisecond.
         """
         if limit is not None and limit < 1:
@@ -163,7 +165,7 @@ class Reader:
             found = (
                 found[-limit:] if since is None else [it for it in found if it["placedAt"] <= last]
             )
-        return [*map(views.order, found)]
+        return views.listed([*map(views.order, found)], told, has_start=False)
 
     async def fetch_open_orders_by_id(self, ids: Sequence[str]) -> list[Order]:
         """Those of `ids` that are open."""
@@ -246,9 +248,17 @@ class Reader:
         return [replace(it, certificate=found[it.place]) for it in trades]
 
     async def fetch_order_trades(self, order: Order) -> AsyncGenerator[Trade, None]:
-        """An order's trades, also if its answer has only their `totals`."""
-        paged = await self._reads.fetchOrderTrades({"id": order.id}) if order.totals else []
-        for trade in order.trades or map(views.trade, paged):
+        """An order's trades so far. It raises `Unavailable` if a fill in doubt may have more."""
+        own = {it.id: it for it in order.trades}
+        traded = sum(it.amount for it in order.trades)
+        if order.status == "open" or traded + order.counted != order.filled:
+            read = map(views.trade, await self._reads.fetchOrderTrades({"id": order.id}))
+            own |= {
+                it.id: it
+                for it in read
+                if (it.symbol, it.side) == (order.symbol, order.side) and it.id not in own
+            }
+        for trade in own.values():
             yield trade
 
     async def fetch_receipt(self, id: str) -> Receipt:
@@ -285,7 +295,7 @@ class Reader:
             if (doubts := tuple(page["inDoubt"])) and not page["changes"]:
                 raise Unavailable(f"there was no change, unless by the fills in doubt {doubts}")
             for told in page["changes"]:
-                change, doubts = views.change(told, doubts), ()
+                change = views.change(told)
                 if certificates:
                     change = replace(change, trades=tuple(await self._certified(change.trades)))
                 yield change
@@ -392,7 +402,7 @@ class Reader:
                 yield views.change(change)
 
     async def watch_balance(self, asset: str) -> AsyncGenerator[Balance, None]:
-        """The balance now, and after each change."""
+        """The balance now, after each change, and whenever its `in_doubt` changes."""
         async with aclosing(self._reads.watchBalance({"asset": asset})) as balances:
             async for balance in balances:
                 yield views.balance(balance)

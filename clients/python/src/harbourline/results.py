@@ -168,6 +168,8 @@ class Order:
     account's own offers that gave way to it and have closed. `ending_own` has those whose end could
     not be learned in time. `reason` says why it ended short, such as `replaced`, unless no more
     was offered. `market_key` names its market even once that has a successor.
+    In the answer to an edit that has ended the old order and placed nothing, `unplaced` says so.
+    Its `remaining` then leaves out what the old order may yet trade in the fills `in_doubt`.
     """
 
     id: str
@@ -194,6 +196,7 @@ class Order:
     reason: str | None = None
     ending_own: tuple[str, ...] = ()
     market_key: str = ""
+    unplaced: str | None = field(default=None, compare=False)
 
 
 @struct
@@ -396,13 +399,17 @@ class Stop(int):
 
 @struct
 class Fate:
-    """What an action's group knows of it. `refusal` is a reason, if the key may know it."""
+    """What an action's group knows of it. `refusal` is a reason, if the key may know it.
+
+    `filled_lots` leaves out the undecided fills `in_doubt`.
+    """
 
     state: Literal["not_yet", "never", "forgotten", "pending", "answered"]
     is_open: bool = False
     filled_lots: int = 0
     refusal: str | None = None
     is_in_doubt: bool = False
+    in_doubt: tuple[str, ...] = ()
 
 
 @struct

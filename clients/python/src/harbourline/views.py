@@ -100,7 +100,9 @@ def placed(it: calls.Placed) -> Order:
     if it["isPaged"] and (fee := it["fee"]):
         cost = number(it["cost"] or "0")
         totals = Totals(it["tradeCount"], cost, number(fee["amount"]), fee["asset"])
-    status = _STATUS.get(it["status"], "canceled")
+    status, left = _STATUS.get(it["status"], "canceled"), _EXACT.subtract(amount, filled)
+    if replaced and it["unplaced"]:
+        left = _EXACT.subtract(left, replaced.in_flight)
     return Order(
         it["id"],
         it["market"] or "",
@@ -108,7 +110,7 @@ def placed(it: calls.Placed) -> Order:
         number(it["price"] or "0"),
         amount,
         filled,
-        max(_EXACT.subtract(amount, filled), _ZERO),
+        max(left, _ZERO),
         "closed" if status == "canceled" and it["amount"] and filled >= amount else status,
         it["placedAt"] or it["time"],
         it["time"],
@@ -121,11 +123,12 @@ def placed(it: calls.Placed) -> Order:
         replaced,
         totals,
         tuple(it["ownOffersCancelled"]),
-        (),
+        tuple(it["inDoubt"]),
         (),
         it["reason"],
         tuple(it["ownOffersEnding"]),
         it["marketKey"] or "",
+        it["unplaced"],
     )
 
 
@@ -218,23 +221,25 @@ def receipt(it: calls.Receipt) -> Receipt:
 
 def fate(it: calls.Fate) -> Fate:
     if it["fate"] == "answered":
-        return Fate("answered", it["isOpen"], it["filledLots"], it["refusal"])
+        doubts = tuple(it["inDoubt"])
+        return Fate("answered", it["isOpen"], it["filledLots"], it["refusal"], bool(doubts), doubts)
     if it["fate"] == "pending":
         return Fate("pending", is_in_doubt=it["isInDoubt"])
     return Fate("not_yet" if it["fate"] == "notYet" else it["fate"])
 
 
-def balance(it: calls.Balance, is_whole: bool = True, in_doubt: tuple[str, ...] = ()) -> Balance:
+def balance(it: calls.Balance, is_whole: bool = True) -> Balance:
+    in_doubt, is_whole = tuple(it["inDoubt"]), is_whole and not it["inDoubt"]
     free, used, total = map(number, (it["free"], it["escrowed"], it["total"]))
     return Balance(it["asset"], free, used, total, it["sequence"], it["time"], is_whole, in_doubt)
 
 
-def change(it: calls.Change, in_doubt: tuple[str, ...] = ()) -> Change:
+def change(it: calls.Change) -> Change:
     payments = tuple(
         Payment(one["id"], one["from"], one["to"], number(one["amount"]), one["memo"])
         for one in it["transfers"]
     )
-    held, pooled = balance(it["balance"], in_doubt=in_doubt), number(it["pooled"] or "0")
+    held, pooled = balance(it["balance"]), number(it["pooled"] or "0")
     return Change(held, tuple(map(trade, it["trades"])), payments, pooled, tuple(it["orders"]))
 
 

@@ -214,11 +214,16 @@ impl Client {
         Ok(None)
     }
 
-    /// Fails if older history of `group` is away. A search says so only when it finds nothing, so this
-    /// one is for an action that no group can have admitted.
+    /// Fails if older history of `group` is away.
     pub(super) async fn check_none_is_away(&self, group: GroupId) -> Result<(), Error> {
+        unless_pruned(self.search_for_nothing(group).await).map(drop)
+    }
+
+    /// A search says that older history is not served only when it finds nothing, so this one is for an
+    /// action that no group can have admitted.
+    pub(super) async fn search_for_nothing(&self, group: GroupId) -> Result<Reply, Error> {
         let mention = Mention::Order(ActionId { admit_by: 0, group, tag: Tag([0; 16]) });
-        unless_pruned(self.mentions((group, mention), 1, None).await).map(drop)
+        self.mentions((group, mention), 1, None).await
     }
 
     /// The record of the request that admitted the order `id`, if history shows it to this reader.

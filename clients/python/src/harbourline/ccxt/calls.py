@@ -221,7 +221,8 @@ class Calls(Connection):
     ) -> Any:
         accept(params)
         name = self._symbol(symbol)
-        return self._orders(await self._reader.fetch_open_orders(name, since, limit or None))
+        orders = await self._reader.fetch_open_orders(name, since, limit or None)
+        return Listed(self._orders(orders), **vars(orders))
 
     async def fetch_orders(
         self,
@@ -387,9 +388,17 @@ class Calls(Connection):
             changes["fee"] = self.settings.fee
         client, name = self._signer, changes.get("client_id")
 
+        async def edited_price(market: Market) -> Any:
+            """With no side given, the order's own says which way is in its owner's favour."""
+            own_side, above = side, rounded(market.price, price, up=True)
+            if side is None and (id or name) and above != rounded(market.price, price):
+                read = client.fetch_order(id) if id else client.fetch_open_order(str(name), symbol)
+                own_side = (await read).side
+            return above if own_side == "sell" else rounded(market.price, price)
+
         async def edit(market: Market) -> Any:
             size = None if amount is None else rounded(market.size, amount)
-            limit = None if price is None else rounded(market.price, price, up=side == "sell")
+            limit = None if price is None else await edited_price(market)
             terms = market.key, type, side, size, limit
             if id:
                 return await client.edit_order(id, *terms, **changes)

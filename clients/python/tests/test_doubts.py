@@ -1,0 +1,102 @@
+"""Every read names the fill that a maker's group cannot decide, though its taker has the answer."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import aclosing, asynccontextmanager
+from decimal import Decimal as D
+from typing import Any
+
+import pytest
+from conftest import Dev, NewTrader, ccxt_config
+
+import harbourline as hl
+import harbourline.ccxt.pro
+
+MARKET, BTC, OTHERS = "BTC/EUR", [*range(4)], [*range(4, 12)]
+
+
+def inject(dev: Dev, peers: list[int], **fault: dict[str, Any]) -> None:
+    for peer in peers:
+        dev.inject(peer, fault)
+
+
+@asynccontextmanager
+async def in_doubt(dev: Dev, maker: hl.Client, taker: hl.Client) -> AsyncIterator[tuple[str]]:
+    """The taker buys 0.4, and the asks' group is cut off while its certificate is on its way."""
+    await taker.fetch_balance()
+    inject(dev, OTHERS, delay={"to": BTC, "ms": 1000})
+    try:
+        bought = await taker.create_order(MARKET, "limit", "buy", "0.4", 1000, time_in_force="IOC")
+        inject(dev, BTC, filter={"deaf_to": OTHERS})
+        fills = (bought.trades[0].fill,)
+        assert (await maker.fetch_balance(["BTC"]))["BTC"].in_doubt == fills
+        yield fills
+    finally:
+        inject(dev, OTHERS, delay={})
+        inject(dev, BTC, filter={})
+    async with asyncio.timeout(60):
+        while (await maker.fetch_balance(["BTC"]))["BTC"].in_doubt:  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+
+
+async def test_a_read_by_client_id_names_it(dev: Dev, trader: NewTrader) -> None:
+    maker, taker = await trader(dev.urls[:8]), await trader(dev.urls[4:8])
+    offer = await maker.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    async with in_doubt(dev, maker, taker) as fills:
+        assert (await maker.fetch_open_order("ask", MARKET)).in_doubt == fills
+        assert (await maker.fetch_order_by_client_id("ask", MARKET)).in_doubt == fills
+        with pytest.raises(hl.Unavailable, match=fills[0]):
+            await anext(maker.fetch_order_trades(offer))
+    read = await maker.fetch_open_order("ask", MARKET)
+    assert (read.filled, read.in_doubt) == (D("0.4"), ())
+    assert read.as_of > offer.as_of
+
+
+async def test_reads_of_an_order_that_is_closing_name_it(dev: Dev, trader: NewTrader) -> None:
+    maker, taker = await trader(dev.urls[:8]), await trader(dev.urls[4:8])
+    offer = await maker.create_order(MARKET, "limit", "sell", 1, 1000, client_id="ask")
+    async with (
+        harbourline.ccxt.pro.harbourline(ccxt_config(dev, maker)) as exchange,
+        in_doubt(dev, maker, taker) as fills,
+    ):
+        stop = asyncio.gather(maker.cancel_all_orders(MARKET), return_exceptions=True)
+        async with asyncio.timeout(60):
+            while listed := await maker.fetch_open_orders(MARKET):
+                pass
+        assert listed.in_doubt == (await exchange.fetch_open_orders(MARKET)).in_doubt == fills
+        fate = await maker.fetch_fate(offer.id)
+        assert (fate.is_in_doubt, fate.in_doubt) == (True, fills)
+        (by_id,) = await maker.fetch_open_orders_by_id([offer.id])
+        for order in (by_id, await maker.fetch_open_order("ask", MARKET)):
+            assert (order.filled, order.remaining, order.in_doubt) == (0, D("0.4"), fills)
+    await stop
+
+
+async def test_watches_name_it_until_it_settles(dev: Dev, trader: NewTrader) -> None:
+    maker, taker = await trader(dev.urls[:8]), await trader(dev.urls[4:8])
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    early, late = maker.watch_balance("BTC"), maker.watch_balance("BTC")
+    async with asyncio.timeout(120), aclosing(early), aclosing(late):
+        assert (await anext(early)).consistent
+        async with in_doubt(dev, maker, taker) as fills:
+            for held in (await anext(early), await anext(late)):
+                assert (held.total, held.consistent, held.in_doubt) == (2, False, fills)
+            await maker.transfer("BTC", "0.5", taker.account)
+            held = await anext(late)
+            assert (held.total, held.in_doubt) == (D("1.5"), fills)
+        held = await anext(late)
+        assert (held.total, held.consistent, held.in_doubt) == (D("1.1"), True, ())
+
+
+async def test_an_edit_that_it_keeps_out_counts_it_once_it_settles(
+    dev: Dev, trader: NewTrader
+) -> None:
+    maker, taker = await trader(dev.urls[:8]), await trader(dev.urls[4:8])
+    offer = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    async with in_doubt(dev, maker, taker) as fills:
+        edit = await maker.edit_order(offer.id, MARKET, "limit", "sell", price=1100)
+        assert (await maker.fetch_order(edit.id)).in_doubt == fills
+        assert (edit.status, edit.remaining, edit.in_doubt) == ("canceled", D("0.6"), fills)
+        assert "the old order has ended" in (edit.unplaced or "")
+    read = await maker.fetch_order(edit.id)
+    assert (read.filled, read.remaining, read.in_doubt) == (D("0.4"), D("0.6"), ())
