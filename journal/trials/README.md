@@ -216,3 +216,5 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 `no-claim-past-an-own-ask.patch` has a bid that passes its owner's ask do without its claim ([the bug](../bugs/own-offer-stays-in-a-cut.md)).
 
 `fan-in.patch` counts a hub's links, frames and bytes among 240 simulated peers, with and without gateways ([1590](../1590-past-the-gateway.md)).
+
+`tags-for-owners.patch` gives a book a tag in place of each owner, in two forms that both fail ([1592](../1592-tags-for-owners.md)).

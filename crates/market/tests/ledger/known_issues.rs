@@ -100,3 +100,19 @@ fn known_issue_a_crowded_group_takes_a_skipped_client_id_for_a_used_one() {
         "an id that was never used is said to have perhaps run"
     );
 }
+
+#[test]
+#[should_panic(expected = "the other group is told whose it is")]
+fn known_issue_a_keeper_sees_the_owner_of_a_bid_that_never_trades() {
+    let is_shown = |limit: Limit, tif| {
+        let mut s = Script::new(2, 3);
+        s.place(OWNER, limit, tif);
+        s.finish();
+        let names_owner = |bytes: Vec<u8>| bytes.windows(32).any(|it| it == account(OWNER).0);
+        let mut sent = s.records(s.payer(&limit)).filter(|it| matches!(it, Record::Sent(_)));
+        sent.any(|record| names_owner(codec::encode(record)))
+    };
+    assert!(!is_shown(sell(1, 1), Gtc));
+    let shown = [Gtc, Ioc].map(|tif| is_shown(buy(1, 1), tif));
+    assert_eq!(shown, [false; 2], "the other group is told whose it is");
+}
