@@ -316,6 +316,8 @@ async fn a_statement_with_any_row_changed_added_or_left_out_fails() {
         message,
         "row 7, column \"amount\": the certificates say \"-240.00\", not \"-24.00\""
     );
+    let above = format!("My statement\n{}\n{csv}", lines[6]);
+    assert!(matches!(error(&[&above]), Some(StatementError::Uncertified(2))));
     let widened = csv.replace('\n', ",1000000\n");
     assert!(matches!(error(&[&widened]), Some(StatementError::ExtraColumn(2))));
     let other = fixture::small_network(2, 2, 1).0;

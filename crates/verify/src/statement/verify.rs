@@ -45,8 +45,9 @@ pub enum StatementError {
     OlderLayout,
 }
 
-/// Rows above the header are not checked, so there is no room there for a second table.
+/// Nothing certifies the rows above the header, so they have room for a title, and for no entry.
 const MOST_TITLE_ROWS: usize = 8;
+const MOST_TITLE_CELLS: usize = 2;
 
 pub(super) struct Line {
     pub number: u64,
@@ -61,6 +62,8 @@ pub(super) struct Table<'a> {
     pub names: csv::StringRecord,
     records: csv::StringRecordsIntoIter<&'a [u8]>,
     separator: u8,
+    /// The number of a row above the names that is more than a title.
+    stray: Option<u64>,
 }
 
 impl Line {
@@ -113,11 +116,14 @@ pub(super) fn table<'a>(bytes: &'a [u8], columns: &[&str]) -> Result<Table<'a>, 
             .trim(csv::Trim::All)
             .from_reader(bytes)
             .into_records();
+        let mut stray = None;
         for _ in 0..=MOST_TITLE_ROWS {
             let Some(names) = records.next().transpose()? else { break };
             let found = columns.iter().filter(|name| place(&names, name).is_some()).count();
             if found > columns.len() / 2 {
-                return Ok(Table { names, records, separator });
+                return Ok(Table { names, records, separator, stray });
+            } else if names.iter().skip(MOST_TITLE_CELLS).any(|cell| !cell.is_empty()) {
+                stray.get_or_insert(names.position().map_or(0, csv::Position::line));
             }
         }
     }
@@ -149,9 +155,12 @@ fn read(bytes: &[u8]) -> Result<(Vec<Line>, Layout), StatementError> {
 
 /// The cells at `places` of each row that is not blank.
 pub(super) fn lines(
-    Table { records, separator, .. }: Table,
+    Table { records, separator, stray, .. }: Table,
     places: &[Option<usize>],
 ) -> Result<Vec<Line>, StatementError> {
+    if let Some(row) = stray {
+        return Err(StatementError::Uncertified(row));
+    }
     let mut lines = Vec::new();
     for record in records {
         let record = record?;
