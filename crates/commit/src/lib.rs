@@ -20,9 +20,12 @@ mod links;
 #[cfg(test)]
 mod model;
 mod outbox;
+mod patience;
 mod pledges;
 mod protocol;
 mod round;
+mod round_trips;
+mod running;
 pub mod samples;
 mod shape;
 mod storage;

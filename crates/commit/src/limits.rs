@@ -9,8 +9,14 @@ use harbourline_types::{
 pub const ACK_DELAY_MS: Millis = 150;
 /// How long a stream goes without progress before its oldest messages are said again.
 pub const RESEND_MS: Millis = 500;
-/// The age of an unacknowledged message at which its destination counts as out of reach (F6).
+/// A group that owes an acknowledgement, and has given no new one for this long, is out of reach (F6).
 pub const UNREACHABLE_MS: Millis = 2_000;
+/// The age of a message at which it is so whatever else it acknowledges, or a trickle could keep a stream growing.
+pub const FAR_BEHIND_MS: Millis = 10_000;
+/// No lock may last this long. An appeal is put off only as far as leaves it the time to end before (P1).
+pub const LONGEST_LOCK_MS: Millis = 10_000;
+/// A link's least round trip gains 1 ms in this time, so that it follows a move and not an overload.
+pub const DISTANCE_AGES_MS: Millis = 1_000;
 /// For this long the quickest acknowledgement stands for a link's round trip, so a hitch does not count.
 pub const TIMED_FOR_MS: Millis = 10_000;
 /// Messages said again while the destination is silent. Each answer allows eight times as many,

@@ -7,6 +7,8 @@ use crate::{
     enclosures::{self, Worth},
     inbox::Inbox,
     outbox::Outbox,
+    patience::Pace,
+    running::{Lead, RunningTime},
     world::World,
 };
 use harbourline_types::{
@@ -14,12 +16,14 @@ use harbourline_types::{
     RecordRef, Roster, SignedRequest, Verifier,
 };
 use serde::{Deserialize, Serialize};
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Link {
     pub outbox: Outbox,
     pub inbox: Inbox,
+    pub lead: Lead,
     /// The group is out of reach until it has acknowledged this message (T5).
     pub must_hear: u64,
     /// While the group may run an earlier format, the ledger's messages wait here (V4).
@@ -32,8 +36,8 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    fn send(&mut self, to: GroupId, message: Message, out: &mut Output) -> RecordRef {
-        let sequence = self.outbox.push(message.clone(), out.time());
+    fn send(&mut self, to: GroupId, message: Message, now: Millis, out: &mut Output) -> RecordRef {
+        let sequence = self.outbox.push(message.clone(), now);
         self.say(to, sequence, message, out)
     }
 
@@ -41,11 +45,10 @@ impl Link {
         out.push_sent(Envelope { to, sequence, ack: self.inbox.acknowledge(), message })
     }
 
-    fn flush(&mut self, to: GroupId, out: &mut Output) {
-        let now = out.time();
+    fn flush(&mut self, to: GroupId, now: Millis, out: &mut Output) {
         if !self.bundles.is_empty() {
             for message in std::mem::take(&mut self.bundles).into_messages() {
-                self.send(to, message, out);
+                self.send(to, message, now, out);
             }
         }
         for (sequence, message) in self.outbox.overdue(now) {
@@ -60,6 +63,8 @@ impl Link {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Links {
     each: BTreeMap<GroupId, Link>,
+    /// Each link goes by this clock. The methods here take and give group times.
+    pub running: RunningTime,
     /// Groups whose streams will soon not be believed. The ledger names them in each commit (T8).
     #[serde(skip)]
     pub doubted: Vec<GroupId>,
@@ -86,10 +91,16 @@ impl Links {
     }
 
     pub fn flow(&self, to: GroupId, now: Millis) -> bool {
+        let now = self.running.at(now);
         let is_open = |link: &Link| {
             link.outbox.flows(now) && link.outbox.acked() >= link.must_hear && !link.is_off_panel
         };
         self.each.get(&to).is_none_or(is_open)
+    }
+
+    pub fn is_behind(&self, to: GroupId, time: (Millis, u64), now: Millis) -> bool {
+        let (outbox, now) = (self.each.get(&to).map(|link| &link.outbox), self.running.at(now));
+        outbox.is_some_and(|it| it.round_trips.is_queue(it.lag(now), time, now))
     }
 
     pub fn acked(&self, to: GroupId) -> u64 {
@@ -101,7 +112,7 @@ impl Links {
     }
 
     pub fn round_trip(&self, to: GroupId) -> Option<Millis> {
-        self.each.get(&to)?.outbox.round_trip()
+        self.each.get(&to)?.outbox.round_trips.quickest()
     }
 
     pub fn applied(&self, from: GroupId) -> u64 {
@@ -109,10 +120,10 @@ impl Links {
     }
 
     pub fn send(&mut self, to: GroupId, message: Message, out: &mut Output) {
-        let link = self.with(to);
+        let (now, link) = (self.running.at(out.time()), self.with(to));
         match &mut link.held {
             Some(held) if !outlasts_formats(&message) => held.push(message),
-            _ => _ = link.send(to, message, out),
+            _ => _ = link.send(to, message, now, out),
         }
     }
 
@@ -129,7 +140,7 @@ impl Links {
 
     /// Says again what is on its way to each group in reach.
     pub fn say_again(&mut self, out: &mut Output) {
-        let now = out.time();
+        let now = self.running.at(out.time());
         for (to, link) in self.each.iter_mut().filter(|(_, link)| link.outbox.flows(now)) {
             for (sequence, message) in link.outbox.under_way() {
                 link.say(*to, sequence, message, out);
@@ -139,12 +150,16 @@ impl Links {
     }
 
     pub fn flush(&mut self, out: &mut Output) {
-        self.each.iter_mut().for_each(|(to, link)| link.flush(*to, out));
-        self.next_timer = Some(self.earliest_timer());
+        let now = self.running.at(out.time());
+        self.each.iter_mut().for_each(|(to, link)| link.flush(*to, now, out));
+        let next = self.earliest_timer();
+        self.running.end_commit(out.time(), next);
+        self.next_timer = Some(next);
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
-        self.next_timer.unwrap_or_else(|| self.earliest_timer())
+        let next = self.next_timer.unwrap_or_else(|| self.earliest_timer());
+        next.map(|next| self.running.group_time(next))
     }
 
     fn earliest_timer(&self) -> Option<Millis> {
@@ -165,6 +180,7 @@ pub(crate) struct Live<'a> {
     pub out: &'a mut Output,
     /// What this group has sent itself.
     pub looped: VecDeque<(RecordRef, Message)>,
+    pub trip: OnceCell<Millis>,
 }
 
 impl World for Live<'_> {
@@ -195,7 +211,8 @@ impl World for Live<'_> {
 
     fn send(&mut self, to: GroupId, message: Message) -> RecordRef {
         if to != self.me {
-            return self.links.with(to).send(to, message, self.out);
+            let now = self.running_time();
+            return self.links.with(to).send(to, message, now, self.out);
         }
         let envelope = Envelope { to, sequence: 0, ack: 0, message: message.clone() };
         let at = self.out.push_sent(envelope);
@@ -205,6 +222,28 @@ impl World for Live<'_> {
 
     fn reaches(&self, to: GroupId) -> bool {
         self.links.reach(to, self.now())
+    }
+
+    fn pace(&self, of: GroupId) -> Option<Pace> {
+        let outbox = &self.links.each.get(&of)?.outbox;
+        let left = outbox.silent_at().checked_sub(self.running_time()).filter(|left| *left > 0)?;
+        let pace = Pace { silent_at: self.now() + left, owes_from: outbox.oldest_sent_at() };
+        self.reaches(of).then_some(pace)
+    }
+
+    fn running_time(&self) -> Millis {
+        self.links.running.at(self.now())
+    }
+
+    fn trip(&self) -> Millis {
+        *self.trip.get_or_init(|| {
+            let now = self.running_time();
+            let all =
+                self.links.each.values().filter_map(|link| link.outbox.round_trips.distance(now));
+            let mut all = Vec::from_iter(all);
+            all.sort_unstable();
+            all.get(all.len() / 2).copied().unwrap_or(0)
+        })
     }
 
     fn is_crowded(&self, to: GroupId) -> bool {

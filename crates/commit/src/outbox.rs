@@ -1,9 +1,10 @@
-//! The sending end of the stream to one group (R2).
+//! The sending end of the stream to one group (R2). All its times are [running times](crate::running).
 
 use crate::limits::{
-    BACKLOG_BYTES, CROWDED_BYTES, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES, RESEND_MS,
-    TIMED_FOR_MS, UNREACHABLE_MS, weight,
+    BACKLOG_BYTES, CROWDED_BYTES, FAR_BEHIND_MS, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES,
+    RESEND_MS, UNREACHABLE_MS, weight,
 };
+use crate::round_trips::RoundTrips;
 use harbourline_types::{Message, Millis, PanelStep, Step};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -45,8 +46,11 @@ pub(crate) struct Outbox {
     repair: Option<Repair>,
     /// When the destination last said anything.
     heard_at: Millis,
-    /// What the quickest of recent acknowledgements took, and when it came.
-    quickest: Option<(Millis, Millis)>,
+    /// When it last acknowledged anything new, or was excused.
+    moved_at: Millis,
+    /// When it was last sent all that it lacked. No wait counts from before that.
+    back_at: Millis,
+    pub round_trips: RoundTrips,
     /// The part of `bytes` that is short answers, once that has been needed.
     #[serde(skip)]
     answers: Option<usize>,
@@ -82,20 +86,25 @@ impl Outbox {
         self.acked + self.unacked.len() as u64
     }
 
-    /// Drops the messages up to `ack`, and shows each to `delivered`.
-    pub fn acknowledge(&mut self, ack: u64, now: Millis, mut delivered: impl FnMut(Message)) {
+    /// Drops the messages up to `ack`, and shows each to `delivered`. This group last stalled at `woke_at`.
+    pub fn acknowledge(
+        &mut self,
+        ack: u64,
+        (woke_at, now): (Millis, Millis),
+        mut delivered: impl FnMut(Message),
+    ) {
         let count = ack.saturating_sub(self.acked).min(self.unacked.len() as u64);
         let silence = now.saturating_sub(std::mem::replace(&mut self.heard_at, now));
-        if silence >= UNREACHABLE_MS && !self.flows(now) {
+        if silence >= UNREACHABLE_MS && self.lag(now) >= UNREACHABLE_MS {
             self.resend_at = Some(now);
         }
         if count == 0 {
             return;
         }
-        let took = now.saturating_sub(self.unacked[count as usize - 1].sent_at);
-        if self.quickest.is_none_or(|(least, at)| took <= least || now >= at + TIMED_FOR_MS) {
-            self.quickest = Some((took, now));
-        }
+        let sent_at = self.unacked[count as usize - 1].sent_at;
+        let took = now.saturating_sub(sent_at.max(self.back_at));
+        self.round_trips.note(took, (sent_at > woke_at.max(self.back_at), !self.flows(now)), now);
+        self.moved_at = now;
         for unacked in self.unacked.drain(..count as usize) {
             self.bytes -= unacked.weight;
             self.answers = self.answers.map(|bytes| bytes - unacked.as_answer());
@@ -107,36 +116,57 @@ impl Outbox {
             (self.resend_at, self.repair) = (None, None);
             return;
         };
-        if now < oldest.sent_at + RESEND_MS {
+        if now < oldest.sent_at.max(self.back_at) + RESEND_MS {
             self.repair = None;
         }
         // A repair that got through is followed at once by a larger one. An acknowledgement that goes
         // past it is of messages that were only slow, and the next may be too.
         let mut is_needed = self.repair.is_some_and(|repair| repair.last == self.acked);
-        let flows = self.flows(now);
+        let is_late = self.lag(now) >= UNREACHABLE_MS;
         if let Some(repair) = self.repair.as_mut() {
             if !is_needed {
                 // If only a probe got through, the batch before it was lost.
                 is_needed = self.acked < repair.last && count == PROBE_MESSAGES as u64;
                 *repair = Repair { last: self.acked, size: PROBE_MESSAGES };
-            } else if !flows {
+            } else if is_late {
                 repair.size = REPAIR_MESSAGES;
             }
         }
         self.resend_at = Some(if is_needed { now } else { now + RESEND_MS });
     }
 
-    pub fn round_trip(&self) -> Option<Millis> {
-        self.quickest.map(|(took, _)| took)
-    }
-
     fn repaired(&self) -> Option<Repair> {
         self.repair.filter(|repair| repair.last <= self.acked)
     }
 
-    /// Whether no message has waited long for its acknowledgement (F6).
+    /// The wait for the next acknowledgement begins anew.
+    pub fn excuse(&mut self, now: Millis) {
+        self.moved_at = now;
+    }
+
+    /// When the destination will count as silent, unless it acknowledges more.
+    pub fn silent_at(&self) -> Millis {
+        let Some(since) = self.waits_since() else { return self.moved_at + UNREACHABLE_MS };
+        let (least, most) = (since + self.round_trips.allowed(), since + FAR_BEHIND_MS);
+        (since.max(self.moved_at) + UNREACHABLE_MS).clamp(least, most)
+    }
+
+    fn waits_since(&self) -> Option<Millis> {
+        self.oldest_sent_at().map(|at| at.max(self.back_at))
+    }
+
+    pub fn oldest_sent_at(&self) -> Option<Millis> {
+        self.unacked.front().map(|oldest| oldest.sent_at)
+    }
+
+    /// Whether the destination is in reach, however slow (F6).
     pub fn flows(&self, now: Millis) -> bool {
-        self.unacked.front().is_none_or(|oldest| now < oldest.sent_at + UNREACHABLE_MS)
+        self.unacked.is_empty() || now < self.silent_at()
+    }
+
+    /// How long the oldest message has waited.
+    pub fn lag(&self, now: Millis) -> Millis {
+        now.saturating_sub(self.waits_since().unwrap_or(now))
     }
 
     pub fn bytes(&self) -> usize {
@@ -184,10 +214,14 @@ impl Outbox {
             bytes += unacked.weight;
             batch.push((sequence, unacked.message.clone()));
         }
-        // A group that has just answered, and now gets all that it lacks, is back in reach (F6).
+        // A group that has just ended a silence, and now gets all that it lacks, is behind no longer (F6).
         let is_back = self.repaired().is_some_and(|repair| repair.size == REPAIR_MESSAGES);
-        if is_back && batch.len() < size && bytes < MESSAGE_BYTES {
-            self.unacked.iter_mut().take(batch.len()).for_each(|it| it.sent_at = now);
+        if is_back
+            && self.round_trips.ended_silence()
+            && batch.len() < size
+            && bytes < MESSAGE_BYTES
+        {
+            self.back_at = now;
         }
         // The answer to a batch may take longer than a probe waits, and still counts when it comes.
         let is_awaited = self.repair.is_some_and(|repair| repair.last > self.acked);
@@ -215,7 +249,7 @@ mod tests {
 
     /// How many messages are said again at once after `ack`.
     fn said_after(outbox: &mut Outbox, ack: u64, now: Millis) -> usize {
-        outbox.acknowledge(ack, now, drop);
+        outbox.acknowledge(ack, (0, now), drop);
         outbox.overdue(now).len()
     }
 
@@ -227,17 +261,15 @@ mod tests {
     }
 
     #[test]
-    fn a_group_is_back_in_reach_at_its_first_answer_if_one_batch_holds_the_rest() {
+    fn a_group_is_back_in_reach_at_its_first_answer_and_behind_unless_one_batch_holds_the_rest() {
         let mut small = Outbox::default();
         (0..100).for_each(|_| _ = small.push(Message::Ack, 0));
         small.overdue(5_000);
         for (mut outbox, is_back) in [(small, true), (probing(5_000), false)] {
             assert!(!outbox.flows(5_100));
             said_after(&mut outbox, PROBE, 5_100);
-            assert_eq!(
-                (outbox.flows(5_100), outbox.flows(5_100 + UNREACHABLE_MS)),
-                (is_back, false)
-            );
+            assert_eq!((outbox.flows(5_100), outbox.lag(5_100) > 0), (true, !is_back));
+            assert!(!outbox.flows(5_100 + UNREACHABLE_MS));
         }
     }
 

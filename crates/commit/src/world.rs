@@ -1,7 +1,7 @@
 //! All that the protocol sees of its surroundings. The engine and the model check both supply it.
 
 use crate::kept::{Kept, Uncut};
-use crate::{Event, enclosures::Worth};
+use crate::{Event, enclosures::Worth, patience::Pace};
 use harbourline_types::{
     Appeal, Case, Extract, Genesis, GroupId, Message, Millis, Panel, PanelStep, RecordRef,
     SignedRequest,
@@ -20,8 +20,20 @@ pub(crate) trait World {
     fn appeal(&mut self, to: GroupId, case: &Case, step: PanelStep) {
         self.send(to, Message::Panel(Box::new(Appeal { case: case.clone(), step })));
     }
-    /// Whether the stream to a group has no old unacknowledged message (F6).
+    /// Whether a group is in reach, however slow (F6).
     fn reaches(&self, to: GroupId) -> bool;
+    /// `None` if nothing shows that the group is at work.
+    fn pace(&self, _of: GroupId) -> Option<Pace> {
+        None
+    }
+    /// The time, less this group's own stalls.
+    fn running_time(&self) -> Millis {
+        self.now()
+    }
+    /// The usual round trip to another group, with no load.
+    fn trip(&self) -> Millis {
+        0
+    }
     /// Whether the stream to a group has too many unacknowledged bytes to take on more (F6).
     fn is_crowded(&self, to: GroupId) -> bool;
     /// Whether this group takes on no more fills, since its format is about to end (V2).

@@ -90,6 +90,12 @@ impl Context {
         self.engine.admits(self.half(limit.market).1, self.now)
     }
 
+    /// Refuses a new taker while a group of its fill is behind. Those that have been let in go on (F6).
+    pub fn check_pace(&self, others: &[GroupId]) -> Verdict {
+        let is_behind = |other: &GroupId| self.engine.is_behind(*other, others.len() > 1, self.now);
+        if others.iter().any(is_behind) { Err(Reason::Overloaded) } else { Ok(()) }
+    }
+
     /// A leg of an order that is escrowed now.
     pub fn leg(&self, claimant: Party, limit: Limit, offers: Vec<ActionId>) -> Leg {
         Leg { claimant, limit, offers, escrowed_at: self.now, post_only: false }

@@ -3,6 +3,7 @@
 mod baskets;
 mod healing;
 mod hub;
+mod lateness;
 mod sites;
 mod standing_in;
 mod strain;

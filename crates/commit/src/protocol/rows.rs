@@ -6,7 +6,9 @@
 
 use super::{Entry, Protocol, windows};
 use crate::round::{Closing, Scope};
-use crate::{carried::CarriedFill, dockets::Docket, fill::Fill, shape, storage::Booking};
+use crate::{
+    carried::CarriedFill, dockets::Docket, fill::Fill, patience::Patience, shape, storage::Booking,
+};
 use harbourline_types::{Case, FillId, Genesis, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +66,8 @@ impl Protocol {
         windows(pledges, me).for_each(|window| *self.windows.entry(window).or_default() += 1);
         self.in_doubt.extend(fill.is_in_doubt().then_some(id));
         self.timers.insert((0, id));
-        self.fills.insert(id, Box::new(Entry { fill, wake_at: Some(0), booking }));
+        let patience = Patience::new(fill.opened_at);
+        self.fills.insert(id, Box::new(Entry { fill, wake_at: Some(0), booking, patience }));
         Some(())
     }
 }

@@ -1,6 +1,7 @@
 //! What an over-faulted group can and cannot do to a sound one.
 
 use crate::network::Network;
+use crate::slowness::{trickle, with_a_backlog};
 use harbourline_commit::{
     limits::{
         BACKLOG_BYTES, EARLY_BYTES, LAST_MARK, PANEL_SHARE_BYTES, REORDER_BYTES, UNREACHABLE_MS,
@@ -188,9 +189,11 @@ fn past_the_first_marks_a_participant_cannot_keep_displacing_its_rival() {
 fn a_home_that_never_acknowledges_can_reserve_nothing_more() {
     let mut network = Network::new(3, 0);
     let open = Step::Open(Arc::new(samples::order(&network.genesis, 1, 0, 5)));
-    for (sequence, now) in [(1, 0), (2, UNREACHABLE_MS)] {
+    network.cut_off(1);
+    for sequence in [1, 2] {
         let open = vec![Message::Fill(fill(1, sequence), open.clone())];
-        network.ledgers[0].commit(now, &[forged(&network.genesis, 1, sequence, open)]);
+        network.ledgers[0].commit(network.now, &[forged(&network.genesis, 1, sequence, open)]);
+        network.run(UNREACHABLE_MS);
     }
     assert_eq!(network.ledgers[0].stories.keys().collect::<Vec<_>>(), [&fill(1, 1)]);
 }
@@ -268,6 +271,23 @@ fn a_partner_that_keeps_outbidding_cannot_hold_up_an_appeal() {
             bids.into_iter().for_each(|bid| _ = outbid(groups, (start, reacts, delay), bid));
         }
     }
+}
+
+/// Nothing tells group 1 from a slow group until the appeal has begun, and outbidding then takes as long as ever.
+/// See journal/bugs/partner-that-feigns-slowness-and-outbids.md.
+#[test]
+#[should_panic(expected = "a lock lasted over ten seconds")]
+fn known_issue_a_partner_that_feigns_slowness_and_then_outbids_holds_a_lock_too_long() {
+    let mut network = with_a_backlog(4, 200);
+    let since = network.now;
+    network.order(0, 1);
+    while highest_mark(&network) == 0 {
+        trickle(&mut network, since);
+        network.tick();
+    }
+    let (put_off, usual) = (network.now - since, network.genesis.timings.appeal_after_ms);
+    let lock = put_off - usual + outbid(4, (0, false, 200), |_, theirs, _| Some(theirs + 2));
+    assert!(lock <= 10_000, "a lock lasted over ten seconds: {lock} ms");
 }
 
 /// It answers before any sound group can, so it is in the first quorum for each mark.

@@ -11,5 +11,6 @@ mod ledger;
 mod network;
 mod own_offers;
 mod random;
+mod slowness;
 mod sound_legs;
 mod streams;

@@ -125,8 +125,9 @@ impl Network {
             return;
         }
         let genesis = self.genesis.clone();
-        let members = &self.members[from.index()];
-        let certify = |records: &[Record]| members.certify((height, 0), Digest::ZERO, records);
+        let (members, time) =
+            (&self.members[from.index()], self.now + self.ledgers[from.index()].skew);
+        let certify = |records: &[Record]| members.certify((height, time), Digest::ZERO, records);
         let commit = certify(records);
         for to in genesis.groups().filter(|to| *to != from) {
             let addressed = |record: &Record| matches!(record, Record::Sent(sent) if sent.to == to);
@@ -160,8 +161,13 @@ impl Network {
 
     /// Delivers a record in the next tick, which the over-faulted group `from` has made up.
     pub fn inject(&mut self, from: GroupId, envelope: Envelope) {
+        self.inject_at((from, 0), envelope);
+    }
+
+    /// The same under a header of that `time`.
+    pub fn inject_at(&mut self, (from, time): (GroupId, Millis), envelope: Envelope) {
         let (to, records) = (envelope.to, [Record::Sent(envelope)]);
-        let commit = fixture::certify(&self.genesis, (from, 1, 0), Digest::ZERO, &records);
+        let commit = fixture::certify(&self.genesis, (from, 1, time), Digest::ZERO, &records);
         self.flying.push((self.now, to, commit.extract(&[0])));
     }
 
@@ -213,9 +219,13 @@ impl Network {
 
     /// Heals the network, and checks that within 10 s every fill has ended as it must.
     pub fn heal_and_check(&mut self) {
+        self.heal_and_check_after(10_000);
+    }
+
+    pub fn heal_and_check_after(&mut self, time: Millis) {
         self.cuts.clear();
         self.loss = 0.0;
-        self.run(10_000);
+        self.run(time);
         let mut verifier = Verifier::new(self.genesis.clone());
         for ledger in self.sound() {
             assert_eq!(ledger.engine.open_fills(), 0, "group {} has open fills", ledger.id);

@@ -72,8 +72,7 @@ impl Exchange {
     /// A stream loses nothing, so only an over-faulted sender leaves a gap in its numbers.
     pub(crate) fn take_entries(&mut self, from: GroupId, entries: Entries) {
         let Entries { first, entries, heard } = entries;
-        self.notice_late_claims(from, &entries);
-        self.notice_late_bids(from, &entries);
+        self.notice_outage(from, &entries);
         if !entries.is_empty() && first != self.keeper.partner(from).arrived + 1 {
             return;
         }
@@ -89,7 +88,9 @@ impl Exchange {
         }
         let questions = &mut self.keeper.partner(from).questions;
         if let Some(heard) = heard.filter(|number| questions.hear(*number, self.cx.now)) {
-            self.cx.clocks.renew_lead(from, self.cx.now);
+            if questions.is_in_touch(self.cx.now) {
+                self.cx.clocks.renew_lead(from, self.cx.now);
+            }
             self.keeper.with_turn(from).push(Queued::Heard(heard));
         }
     }

@@ -5,6 +5,7 @@
 use super::BookId;
 use crate::exchange::Exchange;
 use crate::trading::holds::{Escrow, Role};
+use harbourline_commit::limits::UNREACHABLE_MS;
 use harbourline_types::book::{Ending, Entry, Move, Pick, Picks, Placing, Reply, Ruling, Ticket};
 use harbourline_types::{
     ActionId, FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason, Side, TimeInForce,
@@ -107,35 +108,33 @@ impl Exchange {
         }
     }
 
-    /// A claim that is over or past its deadline when its entry comes shows a cut that this group has not
-    /// noticed. The sender has refused that order by now, so nothing is picked for it (D17).
-    pub(super) fn notice_late_claims(&mut self, sender: GroupId, entries: &[Entry]) {
-        let is_late = |entry: &Entry| {
-            let Entry::Place { claim: Some(sequence), .. } = *entry else { return false };
-            self.cx.engine.wanted_grant(FillId { home: sender, sequence }).is_none_or(|open| {
-                let lasts = self.cx.genesis.timings.fill_deadline_ms;
-                self.cx.clocks.has_reached(sender, open.legs[0].escrowed_at.saturating_add(lasts))
-            })
+    /// An order that comes after its sender has stopped waiting (D18) shows a cut that this group may not have
+    /// noticed. It has been refused or answered as saved, so nothing is picked for it or passes it (D16, D17).
+    /// One that is only late is like any other.
+    pub(super) fn notice_outage(&mut self, sender: GroupId, entries: &[Entry]) {
+        let mut orders = entries.iter().filter_map(|entry| Some((entry, entry.placing()?)));
+        let (first, longest_silence) = (orders.next(), self.longest_silence());
+        let (partner, cx) = (self.keeper.partner(sender), &self.cx);
+        let follows_silence = partner.follows_silence(first.is_some(), cx.now);
+        let Some((entry, order)) = first else { return };
+        let claim = match *entry {
+            Entry::Place { claim: Some(sequence), .. } => {
+                cx.engine.wanted_grant(FillId { home: sender, sequence })
+            }
+            _ => None,
         };
-        if entries.iter().any(is_late) {
-            self.keeper.partner(sender).questions.go_down(Reason::GroupUnreachable);
-        }
-    }
-
-    /// So does a bid that was sent as late as that, or whose message was held up for as long. It may have been answered as saved, and
-    /// must not take what came after it, or be passed by that (D16).
-    pub(super) fn notice_late_bids(&mut self, sender: GroupId, entries: &[Entry]) {
-        let lasts = self.cx.genesis.timings.fill_deadline_ms;
-        let (clocks, now) = (&self.cx.clocks, self.cx.now);
-        let is_late = |bid: &Placing| {
-            matches!(bid.tif, TimeInForce::Gtc | TimeInForce::PostOnly)
-                && (clocks.has_reached(sender, bid.date.saturating_add(lasts))
-                    || clocks.staleness(sender, now) >= lasts)
+        // An order's date may be by this group's clock, and its claim's is by the sender's.
+        let date = claim.map_or(order.date, |open| open.legs[0].escrowed_at);
+        let patience = if follows_silence { UNREACHABLE_MS } else { longest_silence };
+        // Clocks drift apart, so a message that only seems old counts only where a saved bid is at stake.
+        let may_be_saved = || {
+            let rests = |bid: &Placing| matches!(bid.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
+            entries.iter().filter_map(Entry::placing).any(rests)
         };
-        let questions = &mut self.keeper.partner(sender).questions;
-        if questions.why_down().is_none() && entries.iter().filter_map(Entry::placing).any(is_late)
+        if cx.clocks.has_reached(sender, date.saturating_add(patience))
+            || cx.clocks.staleness(sender, cx.now) >= patience && may_be_saved()
         {
-            questions.go_down(Reason::GroupUnreachable);
+            partner.questions.heed_outage();
         }
     }
 
@@ -324,6 +323,15 @@ impl Exchange {
         }
     }
 
+    /// A fill that fails does so alone, unless the sender has refused its picks because it is alone or ahead of
+    /// its books (D5, D17).
+    pub(crate) fn release_picks(&mut self, fill: FillId, with: GroupId, reason: Reason) {
+        if reason == Reason::GroupUnreachable && self.keeper.fills.has_picks(fill, with) {
+            self.keeper.partner(with).questions.heed_outage();
+        }
+        self.end_picks(fill, with, &[]);
+    }
+
     /// A fill's legs `with` one group have settled as `trades`, or have been released with none.
     /// This group's escrow has followed that already.
     pub(crate) fn end_picks(&mut self, fill: FillId, with: GroupId, trades: &[Trade]) {
@@ -331,16 +339,17 @@ impl Exchange {
         let (book, settled) =
             (BookId { sender: with, market: picks.market }, settled_of(&picks, trades));
         if settled != picks.picks {
-            // A market that has just closed explains that, and its successor's book is true.
-            if self.cx.check_open(picks.market).is_ok() {
-                self.keeper.partner(with).questions.go_down(Reason::GroupUnreachable);
+            // A false bid that crosses would be picked again at once, and keep that ask in a fill for good.
+            let partner = self.keeper.partner(with);
+            if partner.has_failed_before(&picks) && self.cx.check_open(picks.market).is_ok() {
+                partner.questions.heed_outage();
             }
             self.note_failed_picks(with);
         }
         self.keeper.fills.ended.push_back(Ended { book, fill: Some(fill), picks, settled });
     }
 
-    /// Tells a book of one fill that has ended, once it knows that a short one has put it down.
+    /// Tells a book of one fill that has ended, once it knows whether that has put it down.
     pub(super) fn return_picks(&mut self) -> bool {
         let Some(book) = self.keeper.fills.ended.front().map(|ended| ended.book) else {
             return false;

@@ -3,10 +3,14 @@
 use super::questions::Questions;
 use super::saving::{with_no_orders, without_orders};
 use harbourline_book::Book;
-use harbourline_types::book::{Entry, Move, Reply, Ticket};
-use harbourline_types::{MarketId, Side, Ticks};
+use harbourline_commit::limits::UNREACHABLE_MS;
+use harbourline_types::book::{Entry, Move, Picks, Reply, Ticket};
+use harbourline_types::{ActionId, MarketId, Millis, Side, Ticks};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// The short fills that are remembered. Past it all are forgotten, and any that repeat then fail once more.
+const MOST_FAILED: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Partner {
@@ -14,6 +18,11 @@ pub struct Partner {
     pub questions: Questions,
     /// The number of the sender's last entry.
     pub arrived: u64,
+    /// When its last entries came, and whether no order has come since its last long silence.
+    heard_at: Millis,
+    was_silent: bool,
+    /// The taker and first maker of recent fills that came back short.
+    failed: BTreeSet<(ActionId, ActionId)>,
     queue: VecDeque<Queued>,
     /// How many of those are this group's own orders.
     own_orders: usize,
@@ -73,6 +82,23 @@ impl Partner {
 
     pub fn reply(&mut self, reply: Reply) {
         self.replies.push(reply);
+    }
+
+    /// Notes that entries have come, and says whether any order among them is the first after a silence in
+    /// which the sender could have found this group out of reach (F6).
+    pub fn follows_silence(&mut self, has_order: bool, now: Millis) -> bool {
+        let silence = now.saturating_sub(std::mem::replace(&mut self.heard_at, now));
+        let was_silent = self.was_silent || silence >= UNREACHABLE_MS;
+        self.was_silent = was_silent && !has_order;
+        was_silent
+    }
+
+    /// Notes that `picks` have come back short, and says whether the same had before.
+    pub fn has_failed_before(&mut self, picks: &Picks) -> bool {
+        if self.failed.len() >= MOST_FAILED {
+            self.failed.clear();
+        }
+        picks.picks.first().is_some_and(|first| !self.failed.insert((picks.taker, first.maker)))
     }
 
     pub fn has_queue(&self) -> bool {

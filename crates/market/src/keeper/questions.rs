@@ -47,11 +47,13 @@ impl Questions {
         self.down.map(|(_, before)| if number > before { time + ASK_EVERY_MS } else { 0 })
     }
 
-    /// Whether `number` is that of an open question. It answers all earlier ones too.
+    /// Whether `number` is that of an open question, or of any that can bring the books up, however late. It
+    /// answers all earlier ones too.
     pub fn hear(&mut self, number: u64, now: Millis) -> bool {
         let found = self.open.binary_search_by_key(&number, |(number, _)| *number).ok();
-        let timely = found.filter(|position| now < self.open[*position].1);
-        let Some(position) = timely else { return false };
+        let Some(position) = found.filter(|position| now < self.open[*position].1) else {
+            return self.down.is_some_and(|(_, before)| before < number && number <= self.last.0);
+        };
         self.in_touch_until = self.open[position].1.saturating_sub(ASK_EVERY_MS);
         self.open.drain(..=position);
         true
@@ -74,6 +76,14 @@ impl Questions {
 
     pub fn go_down(&mut self, reason: Reason) {
         self.down = Some((reason, self.last.0));
+    }
+
+    /// The sender's stream shows that its books are untrue. Any answer that is still to come is behind that, so
+    /// books that are down already wait for no later one.
+    pub fn heed_outage(&mut self) {
+        if self.down.is_none() {
+            self.go_down(Reason::GroupUnreachable);
+        }
     }
 
     /// The books have had all the entries that came before this answer.

@@ -12,8 +12,8 @@ use harbourline_types::{GroupId, Millis, Output, Reason};
 const UNHEARD: Ruling = Ruling::Ended(Ending::Refused(Reason::GroupUnreachable));
 
 impl Exchange {
-    /// When an entry is finished with no word. Going alone is no quicker way out of an offer than the
-    /// market's delay.
+    /// The running time at which an entry is finished with no word. Going alone is no quicker way out of an
+    /// offer than the market's delay.
     fn alone_at(&self, keeper: GroupId, entry: Awaited) -> Millis {
         let delay = self.cx.genesis.cancel_wait(entry.market).delay;
         let patience = if self.reaches(keeper) { self.longest_silence() } else { 0 };
@@ -21,14 +21,15 @@ impl Exchange {
     }
 
     /// The longest that a sound keeper in reach takes to rule.
-    pub(super) fn longest_silence(&self) -> Millis {
+    pub(crate) fn longest_silence(&self) -> Millis {
         self.cx.genesis.timings.longest_end_ms() - 1
     }
 
     /// When a commit with no inputs would have something to do for `keeper`. Its reach is lost only
     /// while the engine repeats a message, which takes commits of its own.
     pub(super) fn next_look_at(&self, keeper: GroupId) -> Option<Millis> {
-        self.sender.links.get(&keeper)?.oldest().map(|(_, entry)| self.alone_at(keeper, entry))
+        let (_, entry) = self.sender.links.get(&keeper)?.oldest()?;
+        Some(self.cx.engine.group_time(self.alone_at(keeper, entry)))
     }
 
     /// After a commit's inputs: gives up on silent keepers, and sends what was unsent.
@@ -42,7 +43,7 @@ impl Exchange {
     fn go_alone(&mut self, keeper: GroupId, out: &mut Output) {
         for _ in 0..ENDS_PER_COMMIT {
             let Some((number, entry)) = self.sender.link(keeper).oldest() else { return };
-            if self.cx.now < self.alone_at(keeper, entry) {
+            if self.cx.engine.running_time(self.cx.now) < self.alone_at(keeper, entry) {
                 return;
             }
             let entry = Awaited { effect: self.effect_left(entry.effect), ..entry };

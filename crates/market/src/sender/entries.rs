@@ -25,8 +25,8 @@ impl Exchange {
 
     /// Queues an entry for its keeper, opens its claim if it should have one, and gives its number.
     pub(crate) fn send_entry(&mut self, mut entry: Entry, out: &mut Output) -> u64 {
-        let awaited =
-            Awaited { since: self.cx.now, market: entry.market(), effect: Effect::of(&entry) };
+        let since = self.cx.engine.running_time(self.cx.now);
+        let awaited = Awaited { since, market: entry.market(), effect: Effect::of(&entry) };
         if let Entry::Place { order, claim } = &mut entry {
             *claim = self.open_claim(order, out);
         }

@@ -50,6 +50,7 @@ impl Effect {
 /// An entry that has been numbered, and has yet to be finished.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Awaited {
+    /// In running time (F6).
     pub since: Millis,
     pub market: MarketId,
     pub effect: Effect,

@@ -29,8 +29,9 @@ impl Exchange {
         let open = Open::new(FillKind::Star(signed.clone()), legs);
         let owner = self.afford(&open, fee)?;
         let groups = participants(&self.cx.genesis, open.legs.iter().map(|leg| leg.limit.market));
-        let mut others = groups.into_iter().flatten().filter(|group| *group != self.cx.group);
-        others.try_for_each(|group| self.cx.engine.admits(group, self.cx.now))?;
+        let others = Vec::from_iter(groups.into_iter().flatten().filter(|it| *it != self.cx.group));
+        others.iter().try_for_each(|group| self.cx.engine.admits(*group, self.cx.now))?;
+        self.cx.check_pace(&others)?;
         // Only a sweep that one group can fail while another has granted costs others anything.
         if self.cx.is_spanning(&open)
             && self.sweeps.rivals.is_in_debt(&self.cx, self.cx.group, party.owner)

@@ -14,7 +14,7 @@ impl Exchange {
             self.note_failed_picks(with);
         }
         self.unreserve_orders(fill, with);
-        self.end_picks(fill, with, &[]);
+        self.release_picks(fill, with, reason);
         self.follow_winner(fill, with);
     }
 

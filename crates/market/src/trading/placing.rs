@@ -89,10 +89,11 @@ impl Exchange {
         }
         let keeper = self.cx.market(limit.market).base;
         if self.holds_back(keeper) {
-            self.check_unsent(keeper, rests)
-        } else {
-            self.book_has_room(limit)
+            return self.check_unsent(keeper, rests);
+        } else if !rests || self.seems_to_take(limit) {
+            self.cx.check_pace(&[self.cx.half(limit.market).1])?;
         }
+        self.book_has_room(limit)
     }
 
     pub(crate) fn book_has_room(&self, limit: &Limit) -> Verdict {

@@ -153,7 +153,7 @@ fn a_switch_of_just_4500_ms_fires_before_the_inputs_of_its_commit() {
     for span in [4_501, 4_500] {
         let (mut s, offer) = fenced(5);
         s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(span) });
-        s.place(1, buy(100, 1), Ioc);
+        let ioc = s.place(1, buy(100, 1), Ioc);
         // The claim comes in the setting's next commit, which is just that much later.
         s.run_for(9);
         s.groups[BASE.index()].ahead = span - 5;
@@ -161,7 +161,8 @@ fn a_switch_of_just_4500_ms_fires_before_the_inputs_of_its_commit() {
         let is_telling = |it: &&Record| matches!(it, Record::Stopped { .. }) || it.step().is_some();
         let first = s.records(BASE).find(is_telling);
         assert!(matches!(first, Some(Record::Stopped { .. })), "{span}: {first:?}");
-        assert_eq!(s.closed(offer), Some((CloseCause::DeadMansSwitch, 0, 1)));
+        // The ioc was escrowed before the switch was due, and the keeper's own stall is no reason to refuse it.
+        assert_eq!((s.outcome(ioc), s.closed(offer)), (Ok(1), None));
     }
 }
 

@@ -28,6 +28,7 @@ mod harness;
 mod healings;
 mod jams;
 mod known_issues;
+mod lateness;
 mod listings;
 mod members;
 mod memos;

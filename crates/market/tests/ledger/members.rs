@@ -44,6 +44,14 @@ impl Ledger {
         out.into_records()
     }
 
+    /// Makes the commits that its streams would ask for meanwhile. Without them it would have stalled (F6).
+    fn run_for(&mut self, time: Millis) {
+        for _ in 0..time / 500 {
+            self.now += 490;
+            self.commit(&[]);
+        }
+    }
+
     fn say(&mut self, by: u8, word: Membership) -> Vec<Record> {
         self.commit(&[(by, Input::Membership(word))])
     }
@@ -391,7 +399,7 @@ fn with_one_group_of_three_down_only_a_new_key_for_a_second_seat_waits() {
         assert!(!ledger.awaits_others());
         assert_eq!(ledger.run(&[0, 1, 2]), Some(3), "key {generation} of the same seat");
         ledger.hear_other();
-        ledger.now += 2_000;
+        ledger.run_for(2_000);
     }
     ledger.keys[3] = newcomer(3, 3).0;
     ledger.approve_move(&[0, 2, 3], 1);
@@ -411,7 +419,7 @@ fn an_unheard_handover_is_not_followed_by_another_while_a_sweep_is_open() {
     ledger.approve(&[0, 1, 2], (3, 1));
     assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
     ledger.hear_other();
-    ledger.now += 2_000;
+    ledger.run_for(2_000);
     ledger.approve(&[0, 1, 2], (3, 2));
     assert_eq!((ledger.run(&[0, 1, 2]), ledger.awaits_others()), (None, true));
     let refused = Message::Fill(SWEEP, Step::Refused(Reason::FillAborted));
@@ -429,7 +437,7 @@ fn no_sweep_opens_with_a_group_that_may_lack_two_handovers() {
             ledger.approve(&[0, 1, 2], (3, generation));
             assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
             ledger.hear_other();
-            ledger.now += 2_000;
+            ledger.run_for(2_000);
         }
         for ack in [1, heard] {
             ledger.commit(&[said(&ledger.origin.genesis, 2, (0, ack), Message::Ack)]);
@@ -445,7 +453,7 @@ fn a_second_seat_waits_until_the_newest_key_of_the_first_is_heard_of() {
     let mut ledger = cut_off_after_a_handover();
     ledger.approve(&[0, 1, 2], (3, 3));
     assert_eq!(ledger.run(&[0, 1, 2]), None, "the other group may be about to answer");
-    ledger.now += 2_000;
+    ledger.run_for(2_000);
     assert_eq!(ledger.run(&[0, 1, 2]), Some(3));
     ledger.keys[3] = newcomer(3, 3).0;
     ledger.approve(&[0, 1, 3], (2, 1));

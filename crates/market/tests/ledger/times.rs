@@ -79,12 +79,10 @@ fn trade_and_ask(seed: u64) {
         s.run_for(30);
     }
     s.finish();
+    let is_in_order = |group| settlements(&s, group).is_sorted_by_key(|it| it.2.time);
+    assert!(!is_in_order(BASE) || !is_in_order(QUOTE), "they settle in the order of their times");
     for group in [BASE, QUOTE] {
         let trades = settlements(&s, group);
-        assert!(
-            !trades.is_sorted_by_key(|it| it.2.time),
-            "they settle in the order of their times"
-        );
         for (at, record) in &s.groups[group.index()].records {
             let Some(Reading::Watermark(mark)) = record.reading().map(|it| it.reading) else {
                 continue;
@@ -104,7 +102,7 @@ fn trade_and_ask(seed: u64) {
 
 #[test]
 fn no_trade_settles_behind_a_watermark_whichever_clock_is_ahead() {
-    for_each_seed("0..6", trade_and_ask);
+    for_each_seed("0..12", trade_and_ask);
 }
 
 #[test]

@@ -176,8 +176,12 @@ fn nor_if_the_panel_was_asked_early_by_this_groups_clock() {
     s.run_for(7);
     s.cut.insert(QUOTE);
     s.run_for(50);
-    s.groups[BASE.index()].ahead += 1_900;
-    s.run_for(1_500);
+    // In steps, since one leap would count as its own stall (F6).
+    for _ in 0..19 {
+        s.groups[BASE.index()].ahead += 100;
+        s.run_for(1);
+    }
+    s.run_for(1_481);
     assert_eq!((s.settled(BASE).len(), s.settled(QUOTE).len()), (1, 0));
     let read = s.ask(QUOTE, Query::Balances(vec![account(SELLER)]));
     let bid = s.place(SELLER, buy(50, 10), Gtc);

@@ -2,15 +2,15 @@
 
 use super::*;
 use crate::world::Sent;
-use harbourline_types::{ActionId, Order, fixture};
+use harbourline_types::{ActionId, Order, SweepLeg, fixture};
 use std::collections::BTreeMap;
 
 /// It is the quote of the markets that have four in five of the orders.
-const HUB: GroupId = GroupId(GROUPS - 1);
+pub const HUB: GroupId = GroupId(GROUPS - 1);
 /// In actions a second, and in bytes a second. That load takes three quarters of the hub's time.
-const RATE: u64 = 2_000;
-const SPEED: u64 = 3_000_000;
-const TROUBLE: Range<Micros> = 5 * SECOND..10 * SECOND;
+pub const RATE: u64 = 2_000;
+pub const SPEED: u64 = 3_000_000;
+pub const TROUBLE: Range<Micros> = 5 * SECOND..10 * SECOND;
 const RECOVERED: Range<Micros> = 13 * SECOND..15 * SECOND;
 const MAKERS: u64 = 40;
 const TRADERS: u64 = 200;
@@ -25,9 +25,21 @@ fn add(plan: &mut Plan, at: Micros, owner: u64, action: Action) -> ActionId {
     id
 }
 
-/// Of ten actions about four quote, three cancel, one edits and one or two take. The load is so many `times`
-/// as great in the trouble.
-fn plan(times: u64) -> Plan {
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub seed: u64,
+    /// In actions a second.
+    pub rate: u64,
+    /// The load is so many times as great in the trouble.
+    pub times: u64,
+    /// The share of takers that sweep all of the hub's markets.
+    pub sweeps: f64,
+}
+
+const STANDARD: Load = Load { seed: 0, rate: RATE, times: 1, sweeps: 0.0 };
+
+/// Of ten actions about four quote, three cancel, one edits and one or two take.
+pub fn plan(Load { seed, rate, times, sweeps }: Load) -> Plan {
     let conditions =
         Conditions { latency: 300, jitter: 1_000, sync_time: 1_000, checkpoint_bytes: 1 << 30 };
     let mut plan = Plan { distance: sites::even, ..Plan::idle(4, GROUPS, conditions) };
@@ -41,9 +53,9 @@ fn plan(times: u64) -> Plan {
         let limit = Limit { market, side, price: price(side, 1), lots: 1_000_000 };
         add(&mut plan, SECOND / 2, 0, order(limit, TimeInForce::Gtc));
     }
-    let (rng, mut at, mut quotes) = (&mut Rng::seed_from_u64(0), 2 * SECOND, BTreeMap::new());
+    let (rng, mut at, mut quotes) = (&mut Rng::seed_from_u64(seed), 2 * SECOND, BTreeMap::new());
     while at < RECOVERED.end {
-        at += SECOND / RATE / if TROUBLE.contains(&at) { times } else { 1 };
+        at += SECOND / rate / if TROUBLE.contains(&at) { times } else { 1 };
         let ends = (at + rng.random_range(200..2_000) * MILLISECOND, at);
         if let Some(due) = quotes.first_entry().filter(|it| *it.key() <= (at, at)) {
             let (owner, old, limit) = due.remove();
@@ -61,7 +73,13 @@ fn plan(times: u64) -> Plan {
         let market = among[rng.random_range(0..among.len())];
         let (side, other) =
             [(Side::Buy, Side::Sell), (Side::Sell, Side::Buy)][rng.random_range(0..2)];
-        if rng.random_bool(0.28) {
+        let takes = rng.random_bool(0.28);
+        if takes && sweeps > 0.0 && rng.random_bool(sweeps) {
+            let limit = |market| Limit { market, side, price: price(other, 1), lots: 1 };
+            let legs = hot.iter().map(|it| SweepLeg { limit: limit(*it), offers: Vec::new() });
+            let sweep = Action::Sweep { legs: legs.collect(), fee: None };
+            add(&mut plan, at, rng.random_range(MAKERS..TRADERS), sweep);
+        } else if takes {
             let tif = if rng.random_bool(0.3) { TimeInForce::Gtc } else { TimeInForce::Ioc };
             let limit = Limit { market, side, price: price(other, 1), lots: 1 };
             add(&mut plan, at, rng.random_range(MAKERS..TRADERS), order(limit, tif));
@@ -114,7 +132,7 @@ impl Figures {
 
 /// Runs so many `times` the load on a hub of that `speed`, checks that it is soon over, and gives its figures.
 fn through(times: u64, speed: u64) -> Figures {
-    let plan = plan(times);
+    let plan = plan(Load { times, ..STANDARD });
     let mut world = World::new(&plan, false).unwrap();
     world.signatures = None;
     world.limit_processors(2 * SPEED);

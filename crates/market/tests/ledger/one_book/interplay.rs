@@ -134,6 +134,8 @@ fn known_issue_a_failing_sweep_of_a_third_home_costs_a_seller_its_trade() {
 fn an_edit_in_a_cut_counts_no_picks_of_a_fill_that_then_aborts() {
     let mut s = delaying(5, 500);
     let old = s.rest(0, sell(100, 10));
+    // With no acknowledgement still on its way, the sender is out of reach as the edit's fence lapses (F6).
+    s.run_for(200);
     s.deaf.insert(QUOTE);
     let new = s.order(0, edit(old, sell(101, 10)));
     s.run_for(500);
