@@ -62,3 +62,9 @@ With [marks](../300-appeals-by-marks.md), a Ready group's first step binds it to
 No rule can bound a lock in true time on a host that is slow enough, since ending it takes commits. `sim` `known_issue_starved_hosts_hold_locks_for_too_long` shows that for ordinary locks, and is expected to fail.
 
 [Cutting the repeats of messages](../860-fewer-repeats-on-starved-hosts.md) was tried, and did not mend it.
+
+## In format 8
+
+[New takers are refused while a partner is behind](../1530-slow-is-not-out-of-reach.md), so fewer fills pile up. The expected failure still fails: its fills are open before the processors slow.
+
+A book no longer stays crossed while round trips take over 2 s, since any answer brings it up and its fill gets 3.5 s. `market` `lateness::a_crossed_book_clears_though_round_trips_take_over_two_seconds` shows that up to 2.6 s. Past 3.5 s no fill can settle.

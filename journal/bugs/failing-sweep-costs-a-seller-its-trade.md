@@ -4,6 +4,8 @@
 
 **The answer is true.** The seller is refused as `contended`, which the test now demands.
 
-**Also considered,** and not built. The sender could put off that keeper's replies until the sweep has ended there too. But it must keep them in order, so a home that is cut off from the sender would stall all of that keeper's markets for a fill's deadline, where they are now down for a round trip.
+**The market no longer goes down** for that short fill ([1530](../1530-slow-is-not-out-of-reach.md)), as `lateness::a_short_fill_fails_alone` shows. Picking again for the seller was not built, since the sender would refuse that too until it has heard of the sweep's end.
+
+**Also considered,** and not built. The sender could put off that keeper's replies until the sweep has ended there too. But it must keep them in order, so a home that is cut off from the sender would stall all of that keeper's markets for a fill's deadline.
 
 **Test.** `known_issue_a_failing_sweep_of_a_third_home_costs_a_seller_its_trade` in `market` is expected to fail.

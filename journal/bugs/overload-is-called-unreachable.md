@@ -1,11 +1,15 @@
-# In an overload most orders are refused as `group_unreachable`
+# In an overload most orders were refused as `group_unreachable`
 
-**Open, and not traced.** [A surge on real peers](../1032-which-old-bugs-the-one-book-ends.md) had about 70% of its orders refused so for seconds on end, and for up to 10 s afterwards. One run of ten missed the promise of 10 s.
+**Partly fixed.**
 
-**Likely cause, by reading.** One late claim (`notice_late_claims`) or one short fill (`end_picks`) puts all of a sender's books down (D17). They come up only when a question is answered within 2 s (`Questions::hear`), which an overloaded pair may not do for long. Each aborted fill that is still to end then starts that wait anew.
+**Found by** [a surge on real peers](../1032-which-old-bugs-the-one-book-ends.md), which had about 70% of its orders refused so for seconds on end, and for up to 10 s afterwards. Four runs on 40 machines still had 5,900 to 7,700 of 58,000 takers refused so, with [the valve](../1251-a-valve.md).
 
-**Narrowed.** Fills were late partly because [streams waited behind new orders](../1250-room-for-streams.md), which is mended. In the simulator [a valve](../1251-a-valve.md) ends the rest, with those rules as they are, and is now in the program. That surge has not been repeated with it on real peers. But four runs on 40 machines that were past their capacity, with the valve, still had 5,900 to 7,700 actions refused so. Each had 58,000 takers.
+**Cause.** We first blamed late claims and short fills, which put all of a sender's books down. A count showed that they mostly kept books down. What put them down was F6: one message of 2 s made a group out of reach, however steadily it was acknowledging.
 
-**Next.** Count a surge's `Down` moves by their cause, and time its questions.
+**Fix.** [A slow group is behind, and not out of reach.](../1530-slow-is-not-out-of-reach.md) Its new takers are told `overloaded`, its books stay up, and a late fill fails alone. In twelve simulated overloads such refusals fell from 13,990 to 172.
 
-**Test.** None.
+**Cost.** The longest lock of a plain overload rose from 4.5 to 6.8 s, since slow fills now get the time to settle.
+
+**What is left.** A hub that is so loaded that it says nothing for 2 s is still out of reach, and `overloaded` comes after signing. The surge has not been repeated on real peers.
+
+**Tests.** `market` `lateness`, and `sim` `drill::lateness::an_overload_puts_no_book_down_and_starts_no_appeal`.
