@@ -1,10 +1,10 @@
 # Where a read names its fills in doubt
 
-**Problem.** In an hour, testers found [four reads](bugs/reads-drop-the-fills-in-doubt.md) and [an edit](bugs/edit-in-doubt-never-counts-its-fill.md) that hid a fill in doubt, just after the same had been fixed for a taker's order. The ledger had named the fill each time. So we followed every read from its record to each caller.
+**Problem.** In an hour, testers found [four reads](bugs/reads-drop-the-fills-in-doubt.md) and [an edit](bugs/edit-in-doubt-never-counts-its-fill.md) that hid a fill in doubt, just after the same had been fixed for a taker's order. The ledger had named the fill each time. So we looked for the same in the other reads.
 
 | Client | What we found |
 |---|---|
-| HTTP, the command line, FIX | Nothing dropped. |
+| HTTP, the command line, FIX | Nothing dropped, by a search of their code. We ran no new case through them. |
 | The calls that JavaScript and Python share | Dropped by an order by client id, an order that is closing, a fate, an order's trades, an edit's answer and count, a statement's result, and the watches of a balance, an account and orders |
 | Python and CCXT | Also dropped by the list of open orders |
 | Books, tickers, candles, pages of trades, proofs | Nothing dropped. Trades from a balance's sequence name none, but they wait for balances with no doubt. |
