@@ -8,4 +8,4 @@
 
 **Not built.** Offers that cross should leave the book and join the line by their dates, so that one scan clears them. The gtc had its answer and the edit had none, so no answered order is passed.
 
-**Test.** `known_issue_an_edit_that_waits_as_an_outage_ends_has_its_turn` in `book` is expected to fail.
+**Test.** `known_issue_an_edit_that_waits_as_an_outage_ends_has_its_turn_among_the_orders_that_cross` in `book` is expected to fail.

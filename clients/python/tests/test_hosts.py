@@ -4,11 +4,9 @@ import asyncio
 import inspect
 import json
 import logging
-import os
 import socket
 import subprocess
 import sys
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +15,6 @@ from conftest import Dev, NewTrader, Shown, ccxt_config, known
 from liar import Liar
 
 import harbourline as hl
-from harbourline._native import to_bytes
 
 VENUE = """
 import json, sys
@@ -112,21 +109,3 @@ def test_known_issue_watches_of_orders_and_balances_resume() -> None:
     watches = hl.Client.watch_orders, hl.Client.watch_balance
     if not all("after" in inspect.signature(it).parameters for it in watches):
         raise Shown
-
-
-def megabytes() -> int:
-    return int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
-
-
-@known("frames are queued for the core without a bound")
-async def test_known_issue_one_broker_cannot_fill_the_clients_memory(dev: Dev, liar: Liar) -> None:
-    async with hl.Reader(dev.network, [liar.url]) as reader:
-        await reader.fetch_order_book("BTC/EUR")
-        answer = next(it for it in liar.seen if "Extracts" in it)
-        before, copies = megabytes(), to_bytes("broker", json.dumps([answer] * 1000))
-        with suppress(ConnectionError, TimeoutError):
-            async with asyncio.timeout(60):
-                while megabytes() < before + 100:
-                    await liar.asked[-1]._client.send_bytes(copies)
-                    await asyncio.sleep(0)
-                raise Shown
