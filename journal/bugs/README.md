@@ -27,6 +27,7 @@ Nothing that matters has been fixed.
 - [A member that begins to hide its blocks stalls a spread group once](hidden-blocks-stall-a-spread-group.md)
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
+- [A market's keeper sees who owns each bid](keeper-sees-who-owns-each-bid.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
 - [A link that loses packets is slow to get its courier](lossy-link-is-slow-to-get-its-courier.md)
 - [A member that staged another time stays behind](member-with-another-time-stays-behind.md)
@@ -39,7 +40,6 @@ Nothing that matters has been fixed.
 - [History from before format 5 keeps its faults](old-history-keeps-its-faults.md)
 - [A read of an old order outlasts its timeout](old-order-outlasts-its-timeout.md)
 - [The one book writes more, and so carries less where bytes are the limit](one-book-writes-more.md)
-- [One broker can fill a Python client's memory](one-broker-fills-the-clients-memory.md)
 - [One handover stops a stranger's offline check](one-handover-stops-an-offline-check.md)
 - [ops-upgraded-audit-refuses-named-auditor: an older network's opening balances come only whole (no fix)](ops-upgraded-audit-refuses-named-auditor.md)
 - [An order expires while it waits in the line](order-expires-in-the-line.md)
@@ -206,6 +206,7 @@ A file may still note a small limit of its fix.
 - [A sound CCXT edit by name failed because another was refused](ccxt-edit-by-name-superseded-by-refused-rival.md)
 - [After a CCXT edit, the order's name read as cancelled](ccxt-edit-drops-the-name.md)
 - [A CCXT edit that ran was called unsent](ccxt-edit-retry-forgets-that-it-ran.md)
+- [CCXT rounded a sale's new price down](ccxt-edit-rounds-a-sale-down.md)
 - [CCXT called a filled order not found](ccxt-filled-order-not-found.md)
 - [CCXT called a market order's repeat another action](ccxt-market-repeat-called-another-action.md)
 - [A CCXT market order traded after its retry was refused](ccxt-market-retry-refused-then-first-try-trades.md)
@@ -311,8 +312,10 @@ A file may still note a small limit of its fix.
 - [The second edit of a chain counted lots that had not traded](edit-counts-picks-that-came-back.md)
 - [An edit holds behind an order that waits, and no instant exchange explains the race](edit-holds-behind-a-waiting-order.md)
 - [A chained edit counts a pick whose fill has aborted](edit-in-doubt-counts-an-aborted-pick.md)
+- [An edit that met a fill in doubt never counted it](edit-in-doubt-never-counts-its-fill.md)
 - [A different edit passed for a repeat](edit-of-a-replacement-passes-for-a-repeat.md)
 - [One replacement spent the funds that were set aside for another](edit-spends-another-edits-funds.md)
+- [An edit that ended its offer and placed nothing passed for a success](edit-that-places-nothing-passes-for-done.md)
 - [An edit was told that there was nothing to replace, and nothing had traded](edit-told-its-offer-had-traded.md)
 - [An edit of the price undid a reduction](edit-undoes-a-reduction.md)
 - [One trader's edits of one offer stalled its group](edits-of-one-order-stall-its-group.md)
@@ -365,6 +368,7 @@ A file may still note a small limit of its fix.
 - [With no lease, FIX sent no mass cancel in a listed market](fix-mass-cancel-needs-a-lease.md)
 - [FIX reported New for an order that was never on offer](fix-new-for-order-never-on-offer.md)
 - [A reset just after an upgrade lost unread FIX fills](fix-old-journal-loses-unread-fills.md)
+- [A FIX order was Replaced before it was New](fix-order-is-replaced-before-it-is-new.md)
 - [An order left the FIX gateway after its client's Logout](fix-order-leaves-after-logout.md)
 - [FIX called an open successor delisted](fix-order-misses-successor.md)
 - [fix-order-overtakes-mass-cancel: an order was rejected for funds that a mass cancel was freeing](fix-order-overtakes-mass-cancel.md)
@@ -398,9 +402,12 @@ A file may still note a small limit of its fix.
 - [Freqtrade bought twice after a group paused](freqtrade-buys-twice-after-a-pause.md)
 - [With a broker's fee, Freqtrade could not sell what it had bought](freqtrade-cannot-sell-with-a-fee.md)
 - [Freqtrade bought 0.1 BTC and sold 0.16](freqtrade-sells-more-than-it-bought.md)
+- [A fresh statement failed to verify](fresh-statement-does-not-verify.md)
 - [Lowering the retention on a full archive deleted history within it](full-archive-loses-history.md)
 - [Clients could keep an operator from voting](full-house-bars-the-operator.md)
 - [An order's further fill passed an older order of its side](further-fill-passes-an-older-order.md)
+- [Another firm saw private orders, as their gateway](gateway-sees-private-orders.md)
+- [A key with grants in two assets of three could not learn that a client id was unused](granted-key-is-never-told-not-found.md)
 - [A granted key lost its answers beside a stopped group](granted-key-loses-answers-beside-a-stopped-group.md)
 - [A gtc that misses another takes effect in parts](gtc-acts-in-parts.md)
 - [An offer that gave way was hidden from a gtc, but not from a later ioc](gtc-misses-an-offer-that-gives-way.md)
@@ -543,6 +550,7 @@ A file may still note a small limit of its fix.
 - [A member just above its reserve was never ready, and did not say why](never-ready-just-above-the-reserve.md)
 - [A new grant revived a cancel that its revocation had barred](new-grant-revives-a-cancel.md)
 - [A new grant revived the requests that a revocation had barred](new-grant-revives-barred-request.md)
+- [A new key wrote off history that only the old one had](new-key-writes-off-the-only-history.md)
 - [A new market's name had only 3 s to be looked up](new-name-has-three-seconds.md)
 - [A new retention deleted all history](new-retention-deletes-all-history.md)
 - [With no lease, no cancel was sent to an added asset](no-cancel-in-added-asset.md)
@@ -551,6 +559,7 @@ A file may still note a small limit of its fix.
 - [An old firing counted for an asset that joined](old-firing-counts-for-a-newcomer.md)
 - [A moved member was convicted when its old host started again](old-host-starts-after-a-move.md)
 - [A watch calls a wholly filled order canceled](old-order-fills-under-its-cancel.md)
+- [One broker could fill a client's memory](one-broker-fills-the-clients-memory.md)
 - [One busy answer from a client's only broker ends a fetch of history](one-busy-answer-ends-a-fetch.md)
 - [One member that restarts and dies leaves its group not ready](one-crash-makes-all-unready.md)
 - [One key could have others' crossing edits refused](one-key-has-others-edits-refused.md)
@@ -558,6 +567,7 @@ A file may still note a small limit of its fix.
 - [One client id took back two orders, and the answer told of one](one-name-takes-back-two-orders.md)
 - [One stalled group held up or failed a whole batch](one-stalled-group-fails-a-batch.md)
 - [One trader took all the room for waiting actions](one-trader-takes-all-room-to-wait.md)
+- [Python listed no trades of an open order](open-order-lists-no-trades.md)
 - [An open order lost its client id at the upgrade from format 4](open-order-loses-its-client-id.md)
 - [An open order's time moved with each read](open-order-time-moves.md)
 - [An archive could not bring back a member whose disk had filled](ops-archive-cannot-free-a-full-disk.md)
@@ -642,6 +652,7 @@ A file may still note a small limit of its fix.
 - [An order that trades in a cut leaves the own offer that it passed](own-offer-stays-in-a-cut.md)
 - [Two sweeps of one owner waited for each other for a second](own-sweeps-deadlock.md)
 - [Two sweeps of one owner wait for each other](own-sweeps-wait-for-each-other.md)
+- [An order's owner was told that only its owner can prove a cancel](owner-is-told-only-the-owner-can-prove.md)
 - [The page said "went into the book" of an order that had not met it](page-calls-a-saved-order-booked.md)
 - [The page called an open order closed](page-calls-an-open-order-closed.md)
 - [On the page, a cancel's answer erased an order's](page-cancel-erases-an-orders-answer.md)
@@ -732,6 +743,7 @@ A file may still note a small limit of its fix.
 - [After the retention is raised, pruned history is missing for good](raised-retention-lacks-for-good.md)
 - [A read was refused after 1.8 s of silence, whatever its timeout](read-is-refused-in-a-short-silence.md)
 - [A read of a taker's order names no fill that is in doubt](read-of-a-taker-names-no-fill-in-doubt.md)
+- [Six reads dropped the fills in doubt on their way to the caller](reads-drop-the-fills-in-doubt.md)
 - [A member was ready without history that its one keeper could not read just then](ready-while-keeper-cannot-read.md)
 - [A member was ready with gaps, after their one keeper had paused](ready-with-gaps-after-a-pause.md)
 - [A member was ready with its archive lost](ready-with-its-archive-lost.md)
@@ -823,6 +835,7 @@ A file may still note a small limit of its fix.
 - [A stop that outlasted a stall left out a new asset](stall-hides-a-new-asset-from-a-stop.md)
 - [A statement named no signer for a cancel-all](statement-hides-who-cancelled-all.md)
 - [A statement called an edited order "edit of ..."](statement-shows-an-edits-own-id.md)
+- [A statement from a time left out half of a later trade](statement-since-skips-a-trade.md)
 - [A statement verified with a changed memo or client id](statement-verifies-with-a-changed-reference.md)
 - [A true statement that was saved with semicolons does not verify](statement-with-semicolons-fails.md)
 - [`status` calls a rebuilt group stopped while it trades](status-calls-a-rebuilt-group-stopped.md)
@@ -864,11 +877,14 @@ A file may still note a small limit of its fix.
 - [Withdrawing an upgrade started it](upgrade-starts-when-withdrawn.md)
 - [A key that "cannot transfer" emptied the account](user-trading-key-empties-account.md)
 - [Small withdrawals reached the issuer with no payer](user-withdrawals-lose-their-payer.md)
+- [`verify` ignored entries above a statement's header](verify-ignores-rows-above-the-header.md)
 - [An order that had waited was both before and after another](waiter-is-both-before-and-after.md)
 - [A peer that was process 1 ignored a stop while it waited](waiting-container-ignores-stop.md)
 - [An ioc that had waited sold at 96, past a bid at 100](waiting-order-passes-a-later-sweeps-pick.md)
 - [Waiting replacements slowed every commit](waiting-replacements-slow-every-commit.md)
 - [Two waits for sweeps ended at the wrong time](waits-for-sweeps-had-wrong-ends.md)
+- [A watch gave a sweep's leg as closed twice](watch-closes-a-sweeps-leg-twice.md)
+- [A watch of trades held one back, or gave one from before its call](watch-holds-back-a-trade.md)
 - [A watch showed an old order's fills going down](watch-of-old-order-goes-backwards.md)
 - [A watch sized an old order by its successor market's steps](watch-sizes-old-order-by-successors-steps.md)
 - [A watched book began with an empty side](watched-book-begins-with-an-empty-side.md)

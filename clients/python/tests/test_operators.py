@@ -145,3 +145,30 @@ def test_known_issue_a_read_of_a_book_names_the_group_that_is_down(
     assert done.returncode == 1
     if "BTC" not in done.stderr:
         raise Shown(done.stderr)
+
+
+@known("a client turns to any member")
+def test_known_issue_a_client_keeps_to_the_broker_that_it_was_given(
+    dev: Founded, stack: ExitStack
+) -> None:
+    members = json.loads(dev.genesis.read_text())["assets"][2]["members"]
+    seat = [it["firm"] for it in members].index(dev.members[8].name)
+    stop_for_the_test(dev, dev.members[8:9], stack)
+    files = "--genesis", dev.genesis, "--key", dev.key("carol")
+    if "BTC" in run("balances", *files, "--broker", f"GOLD/{seat}", check=False):
+        raise Shown
+
+
+@known("a grant in the asset that pays is enough to buy")
+async def test_known_issue_a_key_can_read_what_it_has_bought(
+    dev: Founded, trader: NewTrader
+) -> None:
+    owner, seller, key = await trader(), await trader(), hl.Key.generate()
+    await owner.grant_key(key.public, ["EUR"])
+    await seller.create_order(MARKET, "limit", "sell", 1, 100)
+    async with hl.Client(dev.network, dev.urls, key, account=owner.account) as bot:
+        assert (await bot.create_order(MARKET, "limit", "buy", 1, 100)).filled == 1
+        try:
+            await bot.fetch_balance(["BTC"])
+        except hl.Private as error:
+            raise Shown from error

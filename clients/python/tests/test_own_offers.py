@@ -1,4 +1,4 @@
-"""What each client says of an order that meets an offer of its owner's, in a market with a delay (O6)."""
+"""What each client says of an order that meets its owner's offer, under a delay (O6)."""
 
 import asyncio
 import base64
