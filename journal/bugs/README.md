@@ -9,7 +9,9 @@ Each bug that was found in format 3 or since has a file here: how it showed, its
 Nothing that matters has been fixed.
 
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
+- [A fok that is open at the upgrade from format 6 completes with nothing](carried-fok-completes-with-nothing.md)
 - [A settled fill's certificate cannot be fetched while its other group is away](certificate-waits-for-its-other-group.md)
+- [A client shows its orders to brokers that it was not given](client-turns-to-unlisted-brokers.md)
 - [The client core's warnings and reasons do not reach Python or JavaScript](cores-reasons-do-not-reach-the-caller.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
 - [A cut, soon after another member's restart, stopped the busiest group](cut-after-a-restart-stops-the-hub.md)
@@ -23,12 +25,14 @@ Nothing that matters has been fixed.
 - [Close to capacity, a small fault has orders refused for as long as the load lasts](fault-near-capacity-has-orders-refused.md)
 - [Between sites a fill takes ten hops, where format 5 took eight](fill-takes-ten-hops.md)
 - [Failures on a busy machine](four-sightings-on-a-busy-machine.md)
+- [A granted key can buy an asset that it cannot read](granted-key-buys-what-it-cannot-read.md)
 - [An offer that a fill holds at an upgrade loses its rank](held-offer-loses-its-rank-at-an-upgrade.md)
 - [A member that begins to hide its blocks stalls a spread group once](hidden-blocks-stall-a-spread-group.md)
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
 - [A market's keeper sees who owns each bid](keeper-sees-who-owns-each-bid.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
+- [A seller that loses a race can prove nothing](losing-seller-has-no-proof.md)
 - [A link that loses packets is slow to get its courier](lossy-link-is-slow-to-get-its-courier.md)
 - [A member that staged another time stays behind](member-with-another-time-stays-behind.md)
 - [The busiest group's members stopped early under load](members-stopped-early-under-load.md)
@@ -45,7 +49,7 @@ Nothing that matters has been fixed.
 - [An order expires while it waits in the line](order-expires-in-the-line.md)
 - [An order passes size whose fill then aborts](order-passes-size-that-comes-back.md)
 - [An over-faulted group can make a sweep's sound legs end differently](over-faulted-group-splits-a-sweep.md)
-- [In an overload most orders are refused as `group_unreachable`](overload-is-called-unreachable.md)
+- [An over-faulted partner that feigns slowness, and then outbids, holds a lock past 10 s](partner-that-feigns-slowness-and-outbids.md)
 - [Piles of sweeps make too large a checkpoint](piles-of-sweeps-make-a-large-checkpoint.md)
 - [A file whose commit was pruned before format 5 stops verifying after one handover](pruned-before-format-5-stops-verifying.md)
 - [A group that is cut off keeps its locks (KB16)](record-kb16-cut-off-keeps-locks.md)
@@ -95,6 +99,7 @@ The file says which case is left.
 - [A new asset failed every granted key's calls over all assets](listing-fails-a-granted-keys-calls.md)
 - [ops-absent-archive-skips-trades: an honest member denied history that it could not read](ops-absent-archive-skips-trades.md)
 - [Members signed other commits at heights of their own history](ops-copy-back-signs-used-heights.md)
+- [In an overload most orders were refused as `group_unreachable`](overload-is-called-unreachable.md)
 - [Wrong clocks at a start threw a group's time ahead](panel-kb18-group-time-thrown-ahead.md)
 - [A flood that history drops anyway pushes out what it should keep](passing-requests-flush-a-retention.md)
 - [A replacement that never trades can hold up later takers](place-holds-up-takers-at-no-cost.md)
@@ -102,6 +107,7 @@ The file says which case is left.
 - [Brokers never left a member that dropped only seals](seal-dropper-is-never-left.md)
 - [A sweep's last attempt leaves no time for an appeal](sim-forging-group-delays-a-sweep.md)
 - [A cancel by a shared client id changed one of two orders, if a look-up was slow](slow-look-up-takes-back-one-of-two-orders.md)
+- [Slow sweeps appealed to the panel, and that collapsed the network](slow-sweeps-appeal-and-collapse.md)
 - [A sound order is refused as `superseded` just after another program's refusal](sound-order-superseded-after-refusal.md)
 - [Millions of offers that expired together aborted takers](stress-kb21-mass-expiry.md)
 - [Founders that split between two numbers barred the symbol](two-numbers-for-one-symbol.md)
@@ -131,6 +137,7 @@ It needs a program that can no longer take part.
 
 - [A latecomer that had staged a later time stays behind](latecomer-with-a-later-time-stays-behind.md)
 - [One request of format 7 kept every older broker from serving its account](new-request-blinds-old-brokers.md)
+- [A broker of release 0.6.0 called a true answer a conflict](old-broker-calls-a-traded-edit-forged.md)
 - [Format 3's FIX gateway goes silent at its first share](shares-old-fix-gateway-goes-silent.md)
 
 ## Fixed
@@ -650,6 +657,7 @@ A file may still note a small limit of its fix.
 - [An offer that an answer listed as cancelled could still trade](own-offer-listed-as-cancelled-still-trades.md)
 - [An own offer that an answer lists as ending outlived an upgrade](own-offer-outlives-an-upgrade.md)
 - [An order that trades in a cut leaves the own offer that it passed](own-offer-stays-in-a-cut.md)
+- [A group counted its own stall against all its partners](own-stall-is-counted-against-others.md)
 - [Two sweeps of one owner waited for each other for a second](own-sweeps-deadlock.md)
 - [Two sweeps of one owner wait for each other](own-sweeps-wait-for-each-other.md)
 - [An order's owner was told that only its owner can prove a cancel](owner-is-told-only-the-owner-can-prove.md)
