@@ -14,7 +14,6 @@ Nothing that matters has been fixed.
 - [A client shows its orders to brokers that it was not given](client-turns-to-unlisted-brokers.md)
 - [The client core's warnings and reasons do not reach Python or JavaScript](cores-reasons-do-not-reach-the-caller.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
-- [A cut, soon after another member's restart, stopped the busiest group](cut-after-a-restart-stops-the-hub.md)
 - [Replacing a dead member drops the auditor](dead-members-successor-drops-the-auditor.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [A dropped greeting costs a client 8 s](dropped-greeting-costs-eight-seconds.md)
@@ -83,6 +82,7 @@ The file says which case is left.
 - [On a starved core, escrow outlasts a healed split by over 10 s](core-healed-split-holds-escrow-on-few-cores.md)
 - [Between distant sites, a sweep's groups outbid each other past 10 s](core-sweep-appeals-duel-between-sites.md)
 - [A courier misjudges its line, and never leaves it](courier-misjudges-its-line.md)
+- [A cut, soon after another member's restart, stopped the busiest group](cut-after-a-restart-stops-the-hub.md)
 - [A group that starts cut off after ten minutes takes no cancels](cut-off-restart-takes-no-cancels.md)
 - [A debtor was refused an offer that sweeps fought over long ago](debtor-is-refused-an-old-contest.md)
 - [The example bot did less than its guide says](example-bot-does-less-than-its-guide.md)
@@ -699,6 +699,7 @@ A file may still note a small limit of its fix.
 - [A group that was down hid another group's history in Python](pfix-enclosed-pledge-hides-own-history.md)
 - [A sweep's certificate needed its cut-off home in all groups but one](pfix-sweep-certificate-needs-cut-off-home.md)
 - [An order that waited for an end could be left with no place](place-is-lost.md)
+- [The manual gave a false meaning to a cancelled order's reason](plain-cancel-is-called-cancelled-first.md)
 - [A post-only edit that would take ended its old offer](post-only-edit-destroys-its-offer.md)
 - [A post-only order that has waited is refused as `group_unreachable`](post-only-refused-unasked-after-a-wait.md)
 - [Bytes from `prepare` could be admitted for 30 s](prepared-bytes-last-30-s.md)
