@@ -396,8 +396,8 @@ fn an_edit_that_leaves_out_the_price_does_not_pass_for_a_repeat_once_its_order_i
     };
     prune();
     let edit = format!("edit {} --size 2 --client-id a", old.as_str().unwrap());
-    let first = as_bob(&format!("{edit} --price 200"));
-    let again = as_bob(&format!("{edit} --price 200"));
+    let first = as_bob(&format!("{edit} --price 200 --force"));
+    let again = as_bob(&format!("{edit} --price 200 --force"));
     assert!(again["repeat"] == true || again["status"] == "pruned", "{again}");
     assert_eq!(again["id"], first["id"]);
     // While any peer still serves the old order, the two are told apart.

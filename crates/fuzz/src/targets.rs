@@ -202,16 +202,20 @@ impl Rig {
 
     fn sample_export(&mut self) -> Option<()> {
         let (net, mut evidence) = (&mut self.net, Vec::new());
-        let query = Query::Balances((0..16).map(|it| fixture::trader_key(it).public()).collect());
-        let read = net.client.read(net.now(), GROUP, query, Options::default()).ok()?;
-        let Ok(Reply::Reading(_, last)) = net.reply(read)? else { return None };
-        for height in 1..last.header().height {
+        let balances =
+            Query::Balances((0..16).map(|it| fixture::trader_key(it).public()).collect());
+        let mut last = 0;
+        for query in [balances, Query::Watermark(None)] {
+            let read = net.client.read(net.now(), GROUP, query, Options::default()).ok()?;
+            let Ok(Reply::Reading(_, proof)) = net.reply(read)? else { return None };
+            last = proof.header().height;
+        }
+        for height in 1..=last {
             let fetch = Fetch { group: GROUP, height, select: Select::Commits(1) };
             let fetch = net.client.fetch(net.now(), fetch, Options::default()).ok()?;
             let Ok(Reply::Commits(commits)) = net.reply(fetch)? else { return None };
             evidence.extend(commits);
         }
-        evidence.push(last);
         let (export, mut csv) = (Export::of(&net.genesis, 0, evidence)?, Vec::new());
         CheckedFile::export(export).write(&net.genesis, &mut csv).ok()?;
         self.samples.push((Target::Export, csv));

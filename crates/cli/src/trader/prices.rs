@@ -34,7 +34,12 @@ pub async fn check(client: &Client, order: &Order, is_meant: bool) -> Result<()>
     if is_meant || genesis.pair(market).cost(Side::Buy, price, lots).is_none() {
         return Ok(());
     }
-    let prices = Prices::read(client, market, side).await.context(Unchecked)?;
+    // A read that fails names no group, so each is asked for its time as well.
+    let [own, other] = [side, side.opposite()].map(|it| genesis.pair(market).paying_group(it));
+    let (prices, own, other) =
+        tokio::join!(Prices::read(client, market, side), client.stamp(own), client.stamp(other));
+    let prices =
+        prices.map_err(|error| own.and(other).err().unwrap_or(error)).context(Unchecked)?;
     // A script cannot be asked, so a slight doubt does not stop it.
     let Some(Slip { by, price: other, name, is_slight: false }) =
         prices.slip(side, price, order.tif)

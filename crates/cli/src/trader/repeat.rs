@@ -116,6 +116,7 @@ impl Try<'_> {
                 Ok(_) | Err(Error::Unserved(Unserved::NoSuchHistory)) => {
                     Error::Delayed { id: first, delay: Delay::Pruned }
                 }
+                Err(delayed @ Error::Delayed { .. }) => delayed,
                 Err(_) => Error::Unresolved(first),
             });
         };

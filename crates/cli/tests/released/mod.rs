@@ -42,7 +42,9 @@ fn confined(name: &str) -> String {
 
 impl Stored {
     fn unpack(commit: &str, port: u16) -> Stored {
-        let turn = eventually("another run to end", || UdpSocket::bind(("127.0.0.1", port)).ok());
+        // Several tests may be ahead of this one, and each may take its time.
+        let take_turn = || in_time(|| UdpSocket::bind(("127.0.0.1", port)).ok());
+        let turn = (0..10).find_map(|_| take_turn()).expect("another run does not end");
         let root = tempfile::tempdir().unwrap();
         let archive = format!("{}/tests/released/{commit}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         let unpacked = Command::new("tar").args(["-xJf", &archive]).current_dir(&root).status();
