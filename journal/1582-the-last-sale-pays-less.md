@@ -23,3 +23,5 @@ So a firm earns nothing on the sale of a whole holding of under about 500 steps.
 **A wrong guess.** The first rule was "the balance lacks less than one step". A property test found holdings that lack a little more, because the extra step has a fee too.
 
 A repeat under a client id sees another balance, and so signs another rate. The clients therefore take a first try that differs only by a lower rate for the same order.
+
+The read before each sale was [later undone](1630-no-client-lowers-a-fee-unasked.md). Only the page now lowers the rate.

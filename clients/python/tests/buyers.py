@@ -122,23 +122,25 @@ async def page(dev: Dev) -> AsyncIterator[Buy]:
     def shown(selector: str, pattern: str) -> Locator:
         return tab.locator(selector, has_text=re.compile(pattern))
 
-    async def bid(price: str) -> None:
-        # The page asks first if an order is under way, or a slow one's notice is unread.
-        await tab.locator(".notice.waiting").first.wait_for(state="detached")
-        await tab.get_by_label("Dismiss").evaluate_all("all => all.forEach((it) => it.click())")
+    async def bid(price: str, end: str) -> None:
         await tab.fill("#price", price)
         await tab.fill("#amount", "1")
+        pressed_at = time.monotonic()
         await tab.click("#submit")
+        await shown(".notice.done", end).wait_for()
+        # The page asks before the next order if an answer took 3 s and its notice is unread.
+        if time.monotonic() - pressed_at >= 3:
+            await tab.get_by_label("Dismiss").evaluate_all("all => all.forEach((it) => it.click())")
 
     async def buy(market: str) -> None:
+        await tab.get_by_label("Dismiss").evaluate_all("all => all.forEach((it) => it.click())")
         await tab.select_option("#market", label=market)
         await shown("#asks .sell", r"^20(\.0+)?$").wait_for()
-        await bid("20")
-        await shown(".notice", r"Filled 1(\.0+)? at 20(\.0+)?\.").wait_for()
+        await bid("20", r"Filled 1(\.0+)? at 20(\.0+)?\.")
         await tab.get_by_role("tab", name="My trades").click()
         await shown("#trades tr", rf"{market}\s*Buy\s*Taker\s*20").wait_for()
         await tab.get_by_role("tab", name="Open orders").click()
-        await bid("12")
+        await bid("12", "went into the book")
         await shown("#open tr", r"Buy\s*Limit\s*12").get_by_text("Cancel").press("Enter")
         await shown(".notice", "Cancelled").wait_for()
 

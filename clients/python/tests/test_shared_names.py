@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 from conftest import NewTrader
-from liar import Call, Liar, after, denying, silence
+from liar import Call, Liar, after, denying
 
 import harbourline as hl
 
@@ -66,16 +66,54 @@ async def test_an_order_that_still_waits_for_its_price_is_taken_back_by_its_clie
     assert (await client.create_order(MARKET, "market", "buy", 1, client_id="b")).filled == 1
 
 
-async def test_nor_is_a_silent_group(trader: NewTrader, liar: Liar) -> None:
+@pytest.mark.parametrize("symbol", [MARKET, None])
+async def test_a_silent_group_stops_no_cancel_and_is_named(
+    trader: NewTrader, liar: Liar, symbol: str | None
+) -> None:
     client = await trader([liar.url], timeout=3)
     bid = await client.create_order(MARKET, "limit", "buy", 1, 900, client_id="1")
     ask = await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
     silent = int(bid.id.split("-")[0])
-    liar.instead["Orders"] = lambda it: silence(it) if it.group == silent else it.relay()
-    with pytest.raises(hl.Unavailable, match=ask.id):
-        await client.cancel_order_by_client_id("1", MARKET)
+
+    async def held(call: Call) -> None:
+        if silent not in (call.group, *(it["group"] for it in call.ids or ())):
+            await call.relay()
+
+    liar.instead = dict.fromkeys(("request", "Orders"), held)
+    with pytest.raises(hl.OutcomeUnknown, match="the EUR group has not said"):
+        await client.cancel_order_by_client_id("1", symbol)
+    assert (await client.fetch_order(ask.id)).status == "canceled"
+
+
+async def test_a_group_that_cannot_be_read_is_sent_the_cancel_too(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=3)
+    bid = await client.create_order(MARKET, "limit", "buy", 1, 900, client_id="two")
+    await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="two")
+    ask = await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="one")
+    liar.instead["Orders"] = denying("overloaded", int(bid.id.split("-")[0]))
+    assert (await client.cancel_order_by_client_id("one", MARKET)).id == ask.id
+    with pytest.raises(hl.Conflict, match="each has been taken back"):
+        await client.cancel_order_by_client_id("two", MARKET)
     liar.heal()
-    assert len(await client.fetch_open_orders()) == 2
+    assert await client.fetch_open_orders() == []
+
+
+@pytest.mark.xfail(strict=True, raises=hl.Refused)
+async def test_known_issue_a_cancel_that_finds_nothing_bars_another_markets_order(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url])
+    held = liar.hold_requests()
+    gold = client.create_order("GOLD/EUR", "limit", "sell", 1, 90_000, client_id="ask")
+    placing = asyncio.ensure_future(gold)
+    await liar.until_asked("request")
+    liar.heal()
+    with pytest.raises(hl.OrderNotFound):
+        await client.cancel_order_by_client_id("ask", MARKET)
+    await liar.deliver(held[0])
+    await placing
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

@@ -56,3 +56,25 @@ async def test_a_cancel_by_client_id_asks_the_group_that_may_be_a_sweeps_home(
     await liar.deliver(held[0])
     with pytest.raises(hl.Refused, match="refused_meanwhile"):
         await sweeping
+
+
+async def test_a_batchs_order_does_not_pass_its_earlier_cancel(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=4)
+    most = (await client.fetch_balance())["BTC"].free
+    old = await client.create_order(MARKET, "limit", "sell", most, 90_000)
+    cut_off(dev, liar, "GOLD")
+    ask, gold = hl.OrderRequest(MARKET, "sell", most, 90_010), hl.OrderRequest("GOLD/EUR", "buy", 1)
+    _, new, _ = await client.batch([hl.CancelRequest(old.id), ask, gold])
+    assert isinstance(new, hl.Order)
+
+
+async def test_a_cancel_by_the_client_id_of_an_ended_order_needs_no_third_group(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url])
+    await client.create_order(MARKET, "limit", "buy", 1, 10, client_id="bid", time_in_force="IOC")
+    cut_off(dev, liar, "GOLD")
+    with pytest.raises(hl.OrderNotFound):
+        await client.cancel_order_by_client_id("bid", MARKET)

@@ -1,6 +1,8 @@
 """What a client does not know, it never calls safe to sign anew."""
 
 import asyncio
+from decimal import Decimal
+from functools import partial
 
 import pytest
 from conftest import Dev, NewTrader
@@ -56,3 +58,43 @@ async def test_a_reduction_is_not_called_a_cancel_while_reads_are_slow(
         assert isinstance(
             await restarted.reduce_order_by_client_id("ask", MARKET, "0.4"), hl.Reduction
         )
+
+
+@pytest.mark.parametrize("is_repeat", [True, False])
+async def test_resolve_asks_who_has_the_client_id_of_a_lost_try(
+    dev: Dev, trader: NewTrader, liar: Liar, is_repeat: bool
+) -> None:
+    client, payee = await trader([liar.url], timeout=3), hl.Key.generate().public
+    async with hl.Client(dev.network, dev.urls, client._key) as other:
+        paid = await other.transfer("EUR", 1, payee, client_id="pay" if is_repeat else "other")
+    await client.fetch_balance()
+    liar.hold_requests()
+    with pytest.raises(hl.OutcomeUnknown) as lost:
+        await client.transfer("EUR", 1, payee, client_id="pay")
+    async with asyncio.timeout(120):
+        while (await client.fetch_fate(lost.value.id)).state == "not_yet":  # noqa: ASYNC110
+            await asyncio.sleep(0.5)
+    liar.heal()
+    if is_repeat:
+        assert await client.resolve(lost.value.id) == paid
+    else:
+        with pytest.raises(hl.NeverRan):
+            await client.resolve(lost.value.id)
+
+
+async def test_a_sales_repeat_is_the_same_action_whatever_is_left(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client, firm = await trader([liar.url], timeout=3), hl.Key.generate().public
+    await client.transfer(
+        "BTC", (await client.fetch_balance())["BTC"].free - Decimal("0.2002"), firm
+    )
+    sale = partial(client.create_order, MARKET, "limit", "sell", "0.1", 90_000, client_id="sale")
+    first = await sale(fee=hl.BrokerFee(firm, 2000))
+    liar.lose_answers()
+    with pytest.raises(hl.OutcomeUnknown) as lost:
+        await sale(fee=hl.BrokerFee(firm, 2000))
+    liar.heal()
+    repeat = await client.resolve(lost.value.id)
+    assert isinstance(repeat, hl.Order)
+    assert repeat.id == first.id

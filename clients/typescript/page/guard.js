@@ -1,4 +1,4 @@
-// The check of an order's price, just before it is sent.
+// The checks of an order, just before it is sent.
 
 /** @import { Client, NewOrder, Preview } from "../types/index.js" */
 /** @import { Ask } from "./sending.js" */
@@ -12,9 +12,9 @@ export const slipOf = ({ side }, { slip, price }) => slip && `${figure(price)} i
 
 /**
  * Gives nothing if the book cannot be read.
- * @type {(client: Client, order: NewOrder) => Promise<Preview | undefined>}
+ * @type {(client: Client, order: NewOrder, available?: string) => Promise<Preview | undefined>}
  */
-export const previewNow = (client, order) => client.previewOrder({ order }).catch((error) => (["bad_request", "closed"].includes(error.code) ? Promise.reject(error) : undefined));
+export const previewNow = (client, order, available) => client.previewOrder({ order, available }).catch((error) => (["bad_request", "closed"].includes(error.code) ? Promise.reject(error) : undefined));
 
 /**
  * Asks about a price that may be mistyped, or that could not be compared with the book.
@@ -29,4 +29,31 @@ export async function isMeant(order, preview, ask) {
   const slip = slipOf(order, preview);
   const then = roughly(preview.filled) > 0 ? `The order would ${order.side} ${figure(preview.filled)} at once, at about ${mean(preview.average)}.` : "Anyone could take the order at that price.";
   return !slip || ask("Check the price", [el("p", "warn", `${slip} ${then}`)], anyway);
+}
+
+/** @type {Map<string | null, number>} How often each account has cancelled all its orders, in any tab. */
+const stops = new Map();
+const countStop = (/** @type {string | null} */ account) => stops.set(account, (stops.get(account) ?? 0) + 1);
+const otherTabs = new BroadcastChannel("stops");
+otherTabs.onmessage = (/** @type {MessageEvent} */ { data }) => countStop(data);
+
+/**
+ * Also ends the orders that the page is still checking, of which the client knows nothing yet.
+ * @param {Client} client
+ */
+export function cancelAllOrders(client) {
+  countStop(client.account);
+  otherTabs.postMessage(client.account);
+  return client.cancelAllOrders();
+}
+
+/**
+ * Gives a function that throws if all orders have been cancelled since this call.
+ * @param {Client} client
+ */
+export function takeTurn({ account }) {
+  const before = stops.get(account);
+  return () => {
+    if (stops.get(account) !== before) throw new Error("you cancelled all orders before it was signed");
+  };
 }

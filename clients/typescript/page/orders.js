@@ -3,7 +3,7 @@
 /** @import { Order, Orders } from "../types/index.js" */
 /** @import { Scene } from "./live.js" */
 import { asTyped, button, byId, dialog, el, empty, field, figure, fill, moment, refuseUnclear, roughly, row, sentence, sideOf, table, together, typed } from "./dom.js";
-import { isMeant, previewNow, wouldTake } from "./guard.js";
+import { cancelAllOrders, isMeant, previewNow, wouldTake } from "./guard.js";
 import { every, on, refresher, tell } from "./live.js";
 import { report } from "./notices.js";
 import { describeCancel } from "./outcomes.js";
@@ -51,7 +51,7 @@ export function showOpenOrders(scene) {
   const cancelAll = () =>
     report({
       title: "Cancel all orders",
-      act: () => client.cancelAllOrders(),
+      act: () => cancelAllOrders(client),
       describe: ({ answers }) => {
         const [closed, finished] = [answers.reduce((sum, it) => sum + it.closed, 0), answers.flatMap((it) => it.finished).length];
         return { tone: "done", text: `Cancelled ${closed}.${finished > 0 ? ` ${finished} traded first.` : ""}` };

@@ -32,6 +32,8 @@ const ownerOf = (/** @type {Client} */ { account }) => `${networkId}.${account}.
 const signable = new Map();
 /** @type {Map<string, string[]>} The orders that were answered as resting, with the trades that their answers told of. */
 const rested = new Map();
+/** @type {Map<string, () => boolean>} For this tab's orders that wait for the book, whether the trader is still looking. */
+const awaited = new Map();
 
 /**
  * Signs an order or a payment only once its entry has its id.
@@ -87,7 +89,11 @@ async function onceInBook(client, answer) {
  * @type {(client: Client, entry: Entry) => Promise<Outcome>}
  */
 async function lookUp(client, entry) {
+  // Of a try that never ran, the client asks the group who has its client id, with an action that changes nothing.
+  const clientId = entry.key.slice(ownerOf(client).length);
+  signable.set(clientId, entry);
   const results = await Promise.allSettled(entry.ids.map((id) => client.resolve({ id, account: client.account ?? undefined })));
+  signable.delete(clientId);
   const answer = /** @type {Placed | Transferred | undefined} */ (results.find((it) => it.status === "fulfilled")?.value);
   if (answer) {
     const told = describe(answer);
@@ -111,8 +117,8 @@ async function findOut(client, key, signal) {
   if (!entry?.isOpen) return;
   if (entry.ids.length > 0 && entry.text === SENDING.text) await record(entry, UNKNOWN);
   while (!signal.aborted) {
-    await record(entry, await lookUp(client, entry));
-    if (!entry.isOpen) return;
+    await record(entry, await lookUp(client, entry), awaited.get(key)?.());
+    if (!entry.isOpen) return void awaited.delete(key);
     await sleep(ASK_AGAIN_MS);
   }
 }
@@ -161,7 +167,7 @@ export async function send(client, title, prepare) {
     // The account's own notices are no longer shown.
     if (owner !== shownOwner) notify(`${entry.title}, from ${shortKey(client.account ?? "")}`, outcome.isOpen ? { tone: "unknown", text: "Open that account again to see its end." } : outcome);
     if (result.status === "rejected" || !outcome.isOpen) return { hasRun: outcome.tone !== "failed" };
-    const inBook = onceInBook(client, /** @type {Placed} */ (result.value)).then((it) => it && record(entry, it, isSeen())).catch(() => {});
+    const inBook = onceInBook(client, /** @type {Placed} */ (result.value)).then((it) => (it ? record(entry, it, isSeen()) : void awaited.set(entry.key, isSeen))).catch(() => {});
     return { hasRun: true, inBook };
   }
 

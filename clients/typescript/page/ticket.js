@@ -5,7 +5,7 @@
 /** @import { Scene } from "./live.js" */
 /** @import { Ask, Ready } from "./sending.js" */
 import { asTyped, button, byId, control, el, fact, figure, fill, mean, money, placesOf, refuseUnclear, roughly, sentence, typed } from "./dom.js";
-import { isMeant, previewNow, slipOf, wouldTake } from "./guard.js";
+import { isMeant, previewNow, slipOf, takeTurn, wouldTake } from "./guard.js";
 import { on, refresher } from "./live.js";
 import { notify } from "./notices.js";
 import { describeFailure } from "./outcomes.js";
@@ -134,10 +134,11 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
 
   /**
    * `seen` is the preview that was on the screen at the press.
-   * @type {(asked: NewOrder, seen: Preview | undefined, ask: Ask) => Promise<Ready | undefined>}
+   * @type {(asked: NewOrder, seen: Preview | undefined, ask: Ask, checkTurn: () => void) => Promise<Ready | undefined>}
    */
-  const prepare = async (asked, seen, ask) => {
-    let [preview, signed] = [await previewNow(client, asked), asked];
+  const prepare = async (asked, seen, ask, checkTurn) => {
+    let [preview, signed] = [await previewNow(client, asked, freeIn(asked.side === "buy" ? market.quote : market.base)), asked];
+    checkTurn();
     if (signal.aborted) throw new Error("the page changed before it was signed");
     if (!asked.price) {
       if (!preview) throw new Error("the book is out of reach, so a market order has no price");
@@ -150,7 +151,9 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
     }
     if (!(await isMeant(asked, preview, ask))) return;
     const title = preview && titleOf(asked, `${figure(preview.amount)} ${market.base}`, asked.price && preview.price);
-    return { title, act: (clientId) => client.createOrder({ ...signed, clientId }) };
+    // The sale that empties an account pays the fee that is left.
+    const fee = asked.fee && { ...asked.fee, ppm: (preview ?? seen)?.feePpm ?? asked.fee.ppm };
+    return { title, act: async (clientId) => (checkTurn(), client.createOrder({ ...signed, fee, clientId })) };
   };
   form.onsubmit = async (event) => {
     event.preventDefault();
@@ -163,7 +166,8 @@ export function showTicket({ client, config, market, signal }, { freeIn, askForK
     try {
       if (!typed(amount) || asked.price === "") throw new Error(typed(amount) ? "give a price" : "give an amount");
       check();
-      const sent = await send(client, title, (ask) => prepare(asked, seen, ask));
+      const checkTurn = takeTurn(client);
+      const sent = await send(client, title, (ask) => prepare(asked, seen, ask, checkTurn));
       if ((await sent?.ended) && form.dataset.market === market.name && isAsTyped(asked)) ((amount.value = ""), form.dispatchEvent(new Event("input")));
     } catch (error) {
       if (signal.aborted) notify(title, { ...describeFailure(error), isSeen: false });

@@ -18,7 +18,7 @@ export interface Calls {
   take(params: Take): Promise<Placed>;
   /** Fills every leg or none. */
   sweep(params: Sweep): Promise<Placed>;
-  /** Sends actions together. Those for one asset run in the order given. */
+  /** Sends actions together. Those for one asset run in the order given, but a cancel may go earlier. */
   batch(params: Batch): Promise<Array<Outcome>>;
   /** Points out two offers that cross, and says whether that opened a fill. */
   match(params: Cross): Promise<boolean>;
@@ -901,6 +901,10 @@ total: string,
  * The fee on that.
  */
 fee: Money,
+/**
+ * The fee's rate. It is lower for the sale that empties `available`, which must then be sent with it.
+ */
+feePpm: number | null,
 /**
  * What it locks until it ends, fee included.
  */

@@ -76,6 +76,14 @@ export async function acknowledge(page) {
   });
 }
 
+/** The entries of the page's outbox, as they are stored. */
+export const outboxOf = (page) =>
+  page.evaluate(async () => {
+    const result = (request) => new Promise((onsuccess, onerror) => Object.assign(request, { onsuccess, onerror })).then(() => request.result);
+    const database = await result(indexedDB.open("harbourline-outbox"));
+    return result(database.transaction("entries").objectStore("entries").getAll()).finally(() => database.close());
+  });
+
 export async function place(page, side, amount, price) {
   await acknowledge(page);
   await write(page, side, amount, price);

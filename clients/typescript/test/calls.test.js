@@ -168,6 +168,16 @@ test("a batch cancels by client id", async (context) => {
   assert.equal(told.answer?.order, id, told.error?.message);
 });
 
+test("a batch's cancel by client id keeps its place", async (context) => {
+  const [maker] = await traders(context, 1);
+  const all = (await maker.fetchBalance({ assets: ["BTC"] })).assets.BTC.free.replace(/(\.\d{3})\d*/, "$1");
+  const cancel = (clientId) => ({ cancelOrderByClientId: { market, clientId } });
+  const ask = (clientId) => ({ createOrder: { ...sell(all, "90000"), clientId } });
+  const told = async (...actions) => (await maker.batch({ actions })).map(({ answer, error }) => error?.reason ?? error?.code ?? answer.status ?? answer.wasOpen);
+  assert.deepEqual(await told(cancel("old"), ask("old")), ["unknown_client_id", "resting"]);
+  assert.deepEqual(await told(cancel("old"), ask("new"), cancel("new")), [true, "resting", true]);
+});
+
 test("a started order ends with a later cancel-all, and may run though its client has closed", async (context) => {
   const [maker] = await traders(context, 1);
   const stopped = maker.startOrder(sell("0.1", "71000"));

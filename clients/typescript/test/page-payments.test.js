@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { answer, pay, photograph, place, press, shows, tab, write } from "./browser.js";
+import { acknowledge, answer, pay, photograph, place, press, shows, tab, write } from "./browser.js";
 import { BTC, EUR, another, customer, market, net, notice, quote } from "./desk.js";
 import { relay, until } from "./networks.js";
 
@@ -97,6 +97,39 @@ test("an order that still waits for the book is known to other tabs, which tell 
   thaw();
   assert.deepEqual((await client.fetchOrders({ market })).orders, []);
 });
+
+test("an order that follows a prompt answer is not queried", async (context) => {
+  await quote(context);
+  const { page } = await customer(context);
+  for (const [amount, price] of [["0.011", "60010"], ["0.012", "59000"], ["0.013"], ["0.014", "59000"], ["0.015", "60010"]]) {
+    await write(page, "buy", amount, price);
+    if (!price) await shows(page, "#preview", "Worst price");
+    const pressedAt = Date.now();
+    await page.click("#submit");
+    await page.locator(".notice.done", { hasText: `Buy ${amount}` }).or(page.locator("dialog[open]")).waitFor();
+    assert.deepEqual(await page.locator("dialog[open]").allInnerTexts(), []);
+    // Only after a late answer may the page ask.
+    if (Date.now() - pressedAt >= 3000) await acknowledge(page);
+    await page.locator("#submit[aria-disabled=false]").waitFor();
+  }
+});
+
+for (const where of ["its own", "another"]) {
+  test(`a cancel-all in ${where} tab ends an order that still waits for the book`, async (context) => {
+    const { page, client } = await customer(context);
+    const other = where === "another" ? await another(page) : page;
+    await write(page, "buy", "0.1", "50000");
+    await press(other, "Cancel all", "#open");
+    const thaw = net.freeze(context, BTC);
+    await page.evaluate(() => document.querySelector("#ticket").requestSubmit());
+    await notice(other, "Buy 0.1 BTC at 50,000");
+    await press(other, "Cancel all", "dialog");
+    await notice(other, "Cancel all orders");
+    thaw();
+    await shows(page, "#problem", "cancelled all orders before it was signed. Nothing was sent.");
+    assert.deepEqual((await client.fetchOrders({ market })).orders, []);
+  });
+}
 
 test("a form does not say that nothing was sent while it sends", async (context) => {
   const { page, client } = await customer(context);

@@ -134,10 +134,12 @@ test("with a firm's fee, what was bought can all be sold", async (context) => {
   await notice(page, "Filled 0.001 at 59,990");
   await shows(page, "#available", "0.00000000 BTC");
 
-  // A program's sale pays what is left, and its repeat is still a repeat.
+  // A program's sale at its preview's rate pays what is left, and its repeat is still a repeat.
   await alice.transfer({ asset: "BTC", amount: "0.010005", to: client.account });
   await assert.rejects(client.createOrder({ market, side: "sell", amount: "0.011", price: "59990", fee }), { reason: "insufficient_funds" });
-  const sale = { market, side: "sell", amount: "0.01", price: "59990", fee, clientId: "last" };
+  const order = { market, side: "sell", amount: "0.01", price: "59990", fee };
+  const { feePpm } = await client.previewOrder({ order, available: "0.010005" });
+  const sale = { ...order, fee: { ...fee, ppm: feePpm }, clientId: "last" };
   const [first, again] = [await client.createOrder(sale), await client.createOrder(sale)];
   assert.deepEqual([first.fee.amount, again.id, again.isRepeat], ["0.00000500", first.id, true]);
 });

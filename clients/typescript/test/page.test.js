@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { DESKTOP, PHONE, acknowledge, answer, open, photograph, place, press, publish, saved, shows, tab, write } from "./browser.js";
+import { DESKTOP, PHONE, acknowledge, answer, open, outboxOf, photograph, place, press, publish, saved, shows, tab, write } from "./browser.js";
 import { browser, customer, market, net, notice, quote, rows, tradesOf } from "./desk.js";
 import { clientOf } from "./installed.js";
 import { relay, until } from "./networks.js";
@@ -166,10 +166,10 @@ test("after a lost answer and a reload the page says what became of the order, a
   goOn = await askedAbout(page, "0.03");
   link.cut.up = true;
   await goOn();
-  await page.waitForFunction(() => JSON.stringify(localStorage).includes("buy 0.030"));
+  await until("it is signed", async () => (await outboxOf(page)).some((it) => it.title.includes("Buy 0.030") && it.ids.length > 0));
   await page.reload();
   link.mend();
-  await notice(page, /Buy 0.030.*(It never ran|closed before it was signed)/);
+  await notice(page, /Buy 0.030.*It never ran/);
   assert.equal(await tradesOf(client), 2);
 });
 

@@ -1,4 +1,5 @@
 //! Several actions in one call. Each succeeds or fails by itself, and one group's run in order.
+//! Only a cancel may go ahead of a step that has to wait.
 
 use crate::answers::{Answer, Outcome};
 use crate::context::{Context, parse, parse_some};
@@ -12,8 +13,8 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, join_all};
 use harbourline_client::{Options, Sent, rt};
 use harbourline_types::{Action, ActionId, GroupId};
-use std::collections::BTreeMap;
 use std::time::Duration;
+use tokio::sync::oneshot;
 
 /// For this long a batch is kept together, so that bad input in it sends nothing. After that, a look-up
 /// holds up only its own group's orders and transfers.
@@ -95,36 +96,106 @@ pub async fn create_orders(cx: &Context, NewOrders { orders }: NewOrders) -> Res
     batch(cx, Batch { actions }).await
 }
 
+/// Steps that are sent together, once the parts that they come `after` have ended.
+struct Part<'a> {
+    /// `None` for a batch that goes whole, and where the group is not known.
+    group: Option<GroupId>,
+    after: Vec<usize>,
+    entries: Vec<Entry<'a>>,
+}
+
+impl Part<'_> {
+    fn by_name(&self) -> Option<&ByClientId> {
+        match self.entries.first()?.step {
+            Step::CancelOrderByClientId(named) => Some(named),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a cancel by client id whose order may be in `group`.
+    fn may_cancel_in(&self, cx: &Context, group: Option<GroupId>) -> bool {
+        self.by_name().is_some_and(|named| {
+            let market = named.market.as_ref().and_then(|it| cx.genesis.find_market(it).ok());
+            let pair = market.and_then(|it| cx.genesis.market(it.0));
+            pair.zip(group).is_none_or(|(pair, group)| [pair.base, pair.quote].contains(&group))
+        })
+    }
+}
+
+fn positions<T>(all: &[T], is_wanted: impl Fn(&T) -> bool) -> Vec<usize> {
+    (0..all.len()).filter(|at| is_wanted(&all[*at])).collect()
+}
+
+/// A group's first part goes at once. It has the steps before any that must wait, and the ready cancels.
+fn divide<'a>(cx: &Context, entries: Vec<Entry<'a>>, is_whole: bool) -> Vec<Part<'a>> {
+    let mut parts = Vec::<Part>::new();
+    for entry in entries {
+        if let Step::CancelOrderByClientId(named) = entry.step {
+            let has_id = |it: &Entry| it.step.client_id().as_ref() == Some(&named.client_id);
+            let after = positions(&parts, |it| it.entries.iter().any(has_id));
+            parts.push(Part { group: None, after, entries: vec![entry] });
+            continue;
+        }
+        let group = entry.step.group(cx).filter(|_| !is_whole);
+        let mut own = positions(&parts, |it| it.group == group && it.by_name().is_none());
+        if own.is_empty() {
+            own.push(parts.len());
+            parts.push(Part { group, after: Vec::new(), entries: Vec::new() });
+        }
+        let (first, last, ready) = (own[0], own[own.len() - 1], entry.action.peek());
+        let mut after = positions(&parts, |it| it.may_cancel_in(cx, group));
+        if matches!(ready, Some(Ok((action, _))) if action.is_protective()) {
+            parts[first].entries.push(entry);
+        } else if (ready.is_some() || last != first)
+            && after.iter().all(|it| parts[last].after.contains(it))
+        {
+            parts[last].entries.push(entry);
+        } else {
+            after.push(last);
+            parts.push(Part { group, after, entries: vec![entry] });
+        }
+    }
+    parts
+}
+
 pub async fn batch(cx: &Context, Batch { actions: steps }: Batch) -> Result<Vec<Outcome>> {
-    let cx = &cx.in_turn(&None).await?;
+    let cancels_by_name = steps.iter().any(|it| matches!(it, Step::CancelOrderByClientId(_)));
+    let cx = &if cancels_by_name { cx.in_own_turn().await? } else { cx.in_turn(&None).await? };
     cx.trader()?;
     steps.iter().try_for_each(|step| cx.note_name(step.client_id()))?;
     let mut entries = Vec::new();
     for (position, step) in steps.iter().enumerate() {
         entries.push(Entry { position, step, action: step.action(cx).boxed().shared() });
     }
-    let prepared = Vec::from_iter(entries.iter().map(|it| it.action.clone()));
-    let is_together = rt::timeout(TOGETHER_FOR, join_all(prepared)).await.is_ok();
-    let mut lanes = BTreeMap::<_, Vec<Entry>>::new();
-    let mut by_name = Vec::new();
-    for entry in entries {
-        let is_ready_cancel = match entry.action.peek() {
-            Some(Err(failure)) if failure.code == Code::BadRequest => return Err(failure.clone()),
-            Some(Ok((action, _))) => action.is_protective(),
-            _ => false,
-        };
-        if let Step::CancelOrderByClientId(named) = entry.step {
-            by_name.push(cancel_by_name(cx, named).map(move |it| (entry.position, it)));
-            continue;
+    let is_together = rt::timeout(TOGETHER_FOR, prepare(&entries)).await.is_ok();
+    for entry in &entries {
+        if let Some(Err(failure @ Failure { code: Code::BadRequest, .. })) = entry.action.peek() {
+            return Err(failure.clone());
         }
-        let lane = (!is_together).then(|| (entry.step.group(cx), is_ready_cancel));
-        lanes.entry(lane).or_default().push(entry);
     }
-    let lanes = Vec::from_iter(lanes.into_values().map(|lane| send(cx, lane)));
-    let (lanes, mut all) = tokio::join!(join_all(lanes), join_all(by_name));
-    all.extend(lanes.into_iter().flatten());
+    let (mut ends, mut runs) = (Vec::<Shared<oneshot::Receiver<()>>>::new(), Vec::new());
+    for part in divide(cx, entries, is_together && !cancels_by_name) {
+        let earlier = join_all(Vec::from_iter(part.after.iter().map(|at| ends[*at].clone())));
+        let (ended, end) = oneshot::channel();
+        ends.push(end.shared());
+        runs.push(async move {
+            tokio::join!(earlier, prepare(&part.entries));
+            let outcomes = match part.by_name() {
+                Some(named) => vec![(part.entries[0].position, cancel_by_name(cx, named).await)],
+                None if part.entries.is_empty() => Vec::new(),
+                None => send(cx, part.entries).await,
+            };
+            _ = ended.send(());
+            outcomes
+        });
+    }
+    let mut all = Vec::from_iter(join_all(runs).await.into_iter().flatten());
     all.sort_by_key(|(position, _)| *position);
     Ok(all.into_iter().map(|(_, outcome)| outcome).collect())
+}
+
+async fn prepare(entries: &[Entry<'_>]) -> Vec<Result<Signable>> {
+    join_all(Vec::from_iter(entries.iter().map(|it| it.action.clone()))).await
 }
 
 /// It must first learn which group has its order, so it shares no request.
@@ -134,7 +205,7 @@ async fn cancel_by_name(cx: &Context, named: &ByClientId) -> Outcome {
 }
 
 async fn send(cx: &Context, lane: Vec<Entry<'_>>) -> Vec<(usize, Outcome)> {
-    let prepared = join_all(Vec::from_iter(lane.iter().map(|it| it.action.clone()))).await;
+    let prepared = prepare(&lane).await;
     let ready = Vec::from_iter(prepared.iter().flatten().cloned());
     let sent: Result<_> = async { Ok(cx.client.send(cx.trader()?, ready).await?) }.await;
     let mut sent = sent.map(Vec::into_iter);

@@ -222,6 +222,15 @@ impl Context {
         Ok(Context { client, manner, ..self.clone() })
     }
 
+    /// The same, for a call whose orders must outlast its own cancels by client id.
+    pub async fn in_own_turn(&self) -> Result<Context> {
+        if self.manner.has_turn {
+            return Ok(self.clone());
+        }
+        let manner = Manner { has_turn: true, ..self.manner.clone() };
+        Ok(Context { client: self.client.at_own_turn().await?, manner, ..self.clone() })
+    }
+
     pub fn note_name(&self, client_id: &Option<String>) -> Result<()> {
         lock(&self.named).extend(parse_some::<ClientId>(client_id)?);
         Ok(())

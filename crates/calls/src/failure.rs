@@ -103,7 +103,8 @@ impl From<Error> for Failure {
                 Failure { reason: Some("ran_as".into()), ..done(Code::NotOpen, first) }
             }
             Error::MayHaveRun(answer) => open(Code::RetryTooOld, &answer.id),
-            Error::Conflict(id) => open(Code::Conflict, id),
+            Error::MayBeTwoOrders { id, .. } => open(Code::CannotTell, id),
+            Error::Conflict(id) | Error::TookBackTwo(id, _) => open(Code::Conflict, id),
             Error::Unresolved(id) | Error::Overloaded { id, .. } => open(Code::Unresolved, id),
             Error::Delayed { id, delay: Delay::MayBeRepeat } => open(Code::RetryTooOld, id),
             Error::Delayed { id, delay: Delay::Pruned } => open(Code::Pruned, id),

@@ -459,13 +459,11 @@ async fn cancel_anywhere(
     client_id: ClientId,
     cancel: &Action,
 ) -> Result<Answer, Option<Failure>> {
-    let began = rt::Instant::now();
     let holder = match rt::timeout(NAMESAKES_WITHIN * 3 / 2, open_named(cx, client_id, None)).await
     {
         Ok(Err(failure)) if failure.code == Code::BadRequest => return Err(Some(failure)),
         found => found.ok().and_then(Result::ok).flatten().map(|it| it.open),
     };
-    let is_heard_in_part = began.elapsed() >= NAMESAKES_WITHIN;
     let send = |cancel, options| async move {
         let result = cx.client.act(cx.trader()?, cancel, options).await;
         if is_unknown(&result) {
@@ -476,12 +474,11 @@ async fn cancel_anywhere(
     };
     let cancel_in = |group| send(cancel.clone(), Options::in_group(group));
     let mut found = match holder {
-        // The group that has not said may be its market's other one, which is then waited for.
-        Some(open) if is_heard_in_part => {
+        // Its market's other group may not have said.
+        Some(open) => {
             let order = NamedOrder::new(client_id, Some(open.limit.market)).into();
             send(Action::CancelNamed { order }, Options::default()).await
         }
-        Some(open) => cancel_in(open.id.group).await,
         None => search(cx, None, cancel_in).await,
     };
     match &mut found {

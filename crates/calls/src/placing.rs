@@ -238,7 +238,7 @@ impl NewOrder {
         if self.price.is_none() && best.is_none() && self.needs_offers == Some(true) {
             order.limit.price = 0;
         }
-        Ok(pricing::fit_fee(&cx.client, cx.account()?, order).await)
+        Ok(order)
     }
 
     fn may_only_ask(&self) -> bool {
@@ -267,16 +267,10 @@ impl NewOrder {
                     its.is_some_and(|its| {
                         let again = self.order(&its, None);
                         again.is_ok_and(|it| {
-                            let first = pricing::before_fitting(first, it.fee);
-                            pricing::is_same_market_order(&first, &it, its.pair, cost)
+                            pricing::is_same_market_order(first, &it, its.pair, cost)
                         })
                     })
                 };
-                Ok(Self::unless_repeat(cx, error, is_same).await)
-            }
-            Err(error @ Error::ClientIdUsed { .. }) if pricing::may_fit_fee(signed) => {
-                let asked = Order { fee: fee_of(&self.fee)?, ..signed.clone() };
-                let is_same = |first: &Order| pricing::before_fitting(first, asked.fee) == asked;
                 Ok(Self::unless_repeat(cx, error, is_same).await)
             }
             result => Ok(result),

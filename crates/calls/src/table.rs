@@ -77,7 +77,7 @@ table! {
         take(Take) -> Placed = trading::take;
         /// Fills every leg or none.
         sweep(Sweep) -> Placed = trading::sweep;
-        /// Sends actions together. Those for one asset run in the order given.
+        /// Sends actions together. Those for one asset run in the order given, but a cancel may go earlier.
         batch(Batch) -> Vec<Outcome> = batches::batch;
         /// Points out two offers that cross, and says whether that opened a fill.
         match(Cross) -> bool = trading::match_offers;

@@ -4,7 +4,7 @@ mod guard;
 mod last_sale;
 
 pub use guard::{FAR_THROUGH_BOOK, Prices, Slip, through_book};
-pub use last_sale::{before_fitting, fit_fee, lowered_fee, may_fit_fee, most_lots_at_all};
+pub use last_sale::{lowered_fee, most_lots_at_all};
 
 use harbourline_types::{
     Atoms, Fee, Level, Limit, Lots, MarketId, Order, Pair, Side, Ticks, TimeInForce,

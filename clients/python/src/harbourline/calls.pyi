@@ -582,6 +582,7 @@ class Preview(TypedDict):
     average: float | None
     total: str
     fee: Money
+    feePpm: int | None
     escrow: Money
     throughBook: float
     isFarThroughBook: bool

@@ -31,6 +31,8 @@ shown! {
         pub total: String,
         /// The fee on that.
         pub fee: Money,
+        /// The fee's rate. It is lower for the sale that empties `available`, which must then be sent with it.
+        pub fee_ppm: Option<u32>,
         /// What it locks until it ends, fee included.
         pub escrow: Money,
         /// How far its limit is past the best price, as a fraction of that.
@@ -125,6 +127,7 @@ pub async fn preview_order(
         average: units.average(value, filled.into()),
         total: units.cost(total),
         fee: money(fee.map_or(0, |it| it.on(paid.min(escrow.into()) as u64))),
+        fee_ppm: fee.map(|it| it.ppm),
         escrow: money(escrow),
         through_book,
         is_far_through_book: through_book > pricing::FAR_THROUGH_BOOK || slip.is_some(),

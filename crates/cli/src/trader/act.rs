@@ -277,11 +277,6 @@ pub struct Place {
 }
 
 impl Place {
-    async fn fitted(&self, client: &Client, order: Order) -> Result<Action> {
-        let account = self.acting.online.signer.account()?;
-        Ok(Action::Place(pricing::fit_fee(client, account, order).await))
-    }
-
     async fn at_market(&self, client: &Client, side: Side) -> Result<()> {
         let tif = match self.tif {
             None | Some(Tif::Ioc) => TimeInForce::Ioc,
@@ -309,14 +304,7 @@ impl Place {
         let cost = if let Quantity::Cost(cost) = quantity { Some(cost) } else { None };
         // A first try was priced by the book as it then stood.
         let rebuild = |first: &Action| {
-            let is_same = |it| {
-                pricing::is_same_market_order(
-                    &pricing::before_fitting(it, fee),
-                    &unpriced,
-                    pair,
-                    cost,
-                )
-            };
+            let is_same = |it| pricing::is_same_market_order(it, &unpriced, pair, cost);
             matches!(first, Action::Place(it) if is_same(it)).then(|| first.clone())
         };
         let intent = match terms.limit(pair, prices::best(client, market, side).await?) {
@@ -325,7 +313,7 @@ impl Place {
                 rebuild: &rebuild,
                 error: error.into(),
             },
-            limit => Intent::Sign(self.fitted(client, order(limit?)).await?, Some(&rebuild)),
+            limit => Intent::Sign(Action::Place(order(limit?)), Some(&rebuild)),
         };
         self.acting.carry_out(client, intent, Options::default()).await
     }
@@ -373,21 +361,15 @@ impl Place {
             let is_namesake =
                 genesis.market_name(first.limit.market) == genesis.market_name(market);
             let limit = limit_in(if is_namesake { first.limit.market } else { market }).ok()?;
-            let again =
-                build(limit, if lacks_old { Some(first) } else { old.as_ref() }, expires_at);
-            let is_same = pricing::before_fitting(first, again.fee) == again;
-            Some(Action::Place(if is_same { first.clone() } else { again }))
+            let old = if lacks_old { Some(first) } else { old.as_ref() };
+            Some(Action::Place(build(limit, old, expires_at)))
         };
         let intent = match limit_in(market).map(|limit| build(limit, old.as_ref(), expires_at)) {
             Ok(order) => match prices::check(&client, &order, self.force).await {
-                Ok(()) => {
-                    let may_differ =
-                        lacks_old || expires_at.is_some() || pricing::may_fit_fee(&order);
-                    Intent::Sign(
-                        self.fitted(&client, order).await?,
-                        may_differ.then_some(&rebuild as Rebuild),
-                    )
-                }
+                Ok(()) => Intent::Sign(
+                    Action::Place(order),
+                    (lacks_old || expires_at.is_some()).then_some(&rebuild as Rebuild),
+                ),
                 // The book may have moved since a first try.
                 Err(error) => Intent::Recall { groups: [group].into(), rebuild: &rebuild, error },
             },

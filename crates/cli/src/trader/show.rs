@@ -321,7 +321,8 @@ pub fn unanswered(error: &Error, is_traced: bool) -> Report {
         Error::Delayed { id, delay: Delay::Pruned } => ("pruned", Some(id), true),
         Error::Delayed { id, delay: Delay::Private } => ("private", Some(id), true),
         // The id was drawn at random, so the answer that does not fit is this action's.
-        Error::Conflict(id) => ("conflict", Some(id), true),
+        Error::Conflict(id) | Error::TookBackTwo(id, _) => ("conflict", Some(id), true),
+        Error::MayBeTwoOrders { id, .. } => ("unresolved", Some(id), true),
         Error::ClientIdUsed { first, .. } => ("client_id_used", Some(first), false),
         Error::Unresolved(id) | Error::Overloaded { id, .. } => ("unresolved", Some(id), true),
         Error::Delayed { id, delay: Delay::InDoubt } => ("in_doubt", Some(id), true),

@@ -25,6 +25,11 @@ fn has_missed(result: &Result<Answer, Error>) -> bool {
     }
 }
 
+/// Whether a miss says which order had the client id.
+fn names_an_order(result: &Result<Answer, Error>) -> bool {
+    matches!(result, Ok(Answer { record: Record::NothingToCancel { .. }, .. }))
+}
+
 impl Client {
     /// Cancels the order in `market` to which the trader's key has given `client_id`. Use it after a
     /// timeout, since the order may have the id of an earlier try. After a refusal as
@@ -174,29 +179,32 @@ impl Client {
         }
     }
 
-    /// With no group in `options`, it goes to its market's in turn, until one finds the order.
+    /// With no group in `options`, it goes to its market's in turn, until one finds the order. If either
+    /// could not be read, it goes to both at once.
     async fn take_back_named(
         &self,
         trader: &Trader,
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        let groups = match (options.group, action.named_order()) {
-            (Some(group), _) => vec![group],
+        let (groups, unread) = match (options.group, action.named_order()) {
+            (Some(group), _) => (vec![group], Vec::new()),
             (None, Some(named)) => self.possible_holders(trader, named).await?,
             (None, None) => return Err(SubmitError::UnknownGroup.into()),
         };
+        let send_to = |group| {
+            self.take_back_in(trader, action.clone(), Options { group: Some(group), ..options })
+        };
         let mut others = Vec::new();
-        for &group in &groups {
-            let options = Options { group: Some(group), ..options };
-            let result = self.take_back_in(trader, action.clone(), options).await;
-            if result.is_ok() && !has_missed(&result) {
-                return result;
+        for round in groups.chunks(if unread.is_empty() { 1 } else { groups.len() }) {
+            let results = join_all(Vec::from_iter(round.iter().copied().map(send_to))).await;
+            if let Some(told) = self.what_was_found(round, &results, &unread) {
+                return told;
             }
-            others.push(result);
+            others.extend(results);
         }
-        if options.group.is_none() && action.reduction().is_none() && others.iter().all(has_missed)
-        {
+        let has_none = |result: &Result<_, _>| has_missed(result) && !names_an_order(result);
+        if options.group.is_none() && action.reduction().is_none() && others.iter().all(has_none) {
             for result in self.cancel_sweep(trader, (&action, options), &groups).await? {
                 if result.is_ok() && !has_missed(&result) {
                     return result;
@@ -218,6 +226,33 @@ impl Client {
             _ => 3,
         };
         others.into_iter().max_by_key(telling).unwrap_or(Err(Error::Closed))
+    }
+
+    /// What to tell if any of `groups` has found an order. That is a plain success only if none of the
+    /// `unread` ones may have another.
+    fn what_was_found(
+        &self,
+        groups: &[GroupId],
+        results: &[Result<Answer, Error>],
+        unread: &[GroupId],
+    ) -> Option<Result<Answer, Error>> {
+        let mut found = results.iter().filter(|it| !has_missed(it)).flatten();
+        let answer = found.next()?;
+        if let Some(second) = found.next() {
+            return Some(Err(Error::TookBackTwo(answer.id, second.id)));
+        }
+        let is_silent = |(group, result): &(&GroupId, &Result<Answer, Error>)| {
+            unread.contains(group)
+                && !has_missed(result)
+                && result.as_ref().is_err_and(|it| !it.lacks_grant())
+        };
+        Some(match groups.iter().zip(results).find(is_silent) {
+            Some((group, _)) => {
+                let asset = self.genesis[*group].symbol.to_string();
+                Err(Error::MayBeTwoOrders { id: answer.id, asset })
+            }
+            None => Ok(answer.clone()),
+        })
     }
 
     /// A sweep's client id is held by its home, which need be no part of the market that `cancel` names.
@@ -244,13 +279,13 @@ impl Client {
     }
 
     /// Each asset has its own client ids, so both of a market's groups may have an order under one.
-    /// While that may be so, each has as long to say as it takes to be out of reach. A group that does not say
-    /// comes last, so that it holds up no cancel in the other.
+    /// While that may be so, each has as long to say as it takes to be out of reach. Gives both, the
+    /// likelier first, and then those that have not said.
     async fn possible_holders(
         &self,
         trader: &Trader,
         named: &NamedOrder,
-    ) -> Result<Vec<GroupId>, Error> {
+    ) -> Result<(Vec<GroupId>, Vec<GroupId>), Error> {
         let assets = |market| self.genesis.market(market).map(|pair| (pair.base, pair.quote));
         let (base, quote) = named.market.and_then(assets).ok_or(SubmitError::UnknownGroup)?;
         let own = &self.reading_as(trader).explaining_after(self.explain_after);
@@ -279,14 +314,13 @@ impl Client {
         };
         // A key that may not read can still cancel, and brokers shed reads before cancels.
         let is_denied = |error: &Error| matches!(error, Error::Unserved(_) | Error::Unconfirmed);
+        let unread = [found.0.is_err().then_some(base), found.1.is_err().then_some(quote)];
+        let unread = Vec::from_iter(unread.into_iter().flatten());
         match found {
             (Ok(Some(ask)), Ok(Some(bid))) => Err(Error::TwoOrders { ask, bid }),
-            (Ok(Some(id)), Err(why)) | (Err(why), Ok(Some(id))) if !why.is_private() => {
-                Err(Error::MayBeTwoOrders(id))
-            }
             (Err(one), Err(other)) if !is_denied(&one) && !is_denied(&other) => Err(one),
-            (_, Ok(Some(_))) | (Err(_), Ok(None)) => Ok(vec![quote, base]),
-            _ => Ok(vec![base, quote]),
+            (_, Ok(Some(_))) => Ok((vec![quote, base], unread)),
+            _ => Ok((vec![base, quote], unread)),
         }
     }
 

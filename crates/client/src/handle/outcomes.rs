@@ -8,8 +8,21 @@ use harbourline_types::{Account, ActionId, Fate, Record, RecordRef};
 
 impl Client {
     /// Waits for the outcome of `owner`'s action `id`, as [`super::Sent::answer`] would have given it.
-    /// Nothing is sent again, so an action that has not left never runs.
+    /// An action that has not left never runs. If this client signed it under a client id, its group is
+    /// then asked whether an earlier try has that.
     pub async fn outcome_of(&self, owner: Account, id: ActionId) -> Result<Answer, Error> {
+        match self.outcome_of_try(owner, id).await {
+            Err(failure @ (Error::NeverRan { .. } | Error::Forgotten(_))) => {
+                match self.call(move |hub| hub.tries.lost(id)).await? {
+                    Some(tried) => Box::pin(self.unless_repeat(id, tried, failure)).await,
+                    None => Err(failure),
+                }
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn outcome_of_try(&self, owner: Account, id: ActionId) -> Result<Answer, Error> {
         let (deadline, mut gap) = (Instant::now() + self.action_timeout, POLL_GAP);
         let answer = loop {
             let fate = self.fate_alone(id).await?;

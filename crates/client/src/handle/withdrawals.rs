@@ -95,8 +95,10 @@ impl Client {
         let result = self.act_in_time(trader, action.clone(), options).await;
         let is_free = matches!(&result, Err(Error::Refused { reason, .. })
             if action.is_order() || *reason == Reason::UnknownClientId);
+        let own_turn = self.own_turn;
         let tries = self.call(move |hub| {
-            let before = if is_free { hub.driver.core().next_sequence() } else { 0 };
+            let mut next = || hub.driver.core().next_sequence();
+            let before = if is_free { own_turn.unwrap_or_else(&mut next) } else { 0 };
             hub.tries.withdrawals.end(name, before)
         });
         let mut has_come = false;

@@ -1,9 +1,9 @@
 //! A sale's fee is paid in what is sold, and sizes come in steps. So with its whole fee no sale could
-//! empty an account, and the last one pays less.
+//! empty an account, and a preview gives the last one a lower rate. Nothing signs that unasked, since a
+//! repeat would see another balance (journal 1630).
 
 use super::{MILLION, escrow, most_lots};
-use crate::Client;
-use harbourline_types::{Account, Atoms, Fee, Limit, Lots, Order, Pair, Side};
+use harbourline_types::{Atoms, Fee, Limit, Lots, Pair, Side};
 
 /// The fee with which `funds` just pay for a sale, if they are short of its whole `fee`, and a sale of one
 /// step less would leave some over.
@@ -21,27 +21,6 @@ pub fn most_lots_at_all(pair: Pair, limit: Limit, fee: Option<Fee>, funds: Atoms
     let lots = most_lots(pair, (limit.side, limit.price), fee, funds);
     let more = Limit { lots: lots.saturating_add(1), ..limit };
     lowered_fee(pair, &more, fee, funds).map_or(lots, |_| more.lots)
-}
-
-pub fn may_fit_fee(order: &Order) -> bool {
-    order.limit.side == Side::Sell && order.fee.is_some() && order.replaces.is_none()
-}
-
-/// `order` with a [`lowered_fee`], if it needs one. If the balance cannot be read, its group judges it as it is.
-pub async fn fit_fee(client: &Client, account: Account, order: Order) -> Order {
-    let pair = client.genesis().market(order.limit.market);
-    let Some(pair) = pair.filter(|_| may_fit_fee(&order)) else { return order };
-    let free = client.balance(pair.base, account).await.ok().map(|it| it.value.free);
-    let lower = free.and_then(|free| lowered_fee(pair, &order.limit, order.fee, free));
-    Order { fee: lower.or(order.fee), ..order }
-}
-
-/// A first try with the fee that was `asked`, if [`fit_fee`] may have lowered that. A repeat sees another balance.
-pub fn before_fitting(first: &Order, asked: Option<Fee>) -> Order {
-    let is_lower =
-        |asked: &Fee| first.fee.is_some_and(|it| it.to == asked.to && it.ppm < asked.ppm);
-    let fee = asked.filter(|it| may_fit_fee(first) && is_lower(it)).or(first.fee);
-    Order { fee, ..first.clone() }
 }
 
 #[cfg(test)]
