@@ -89,6 +89,8 @@ fn a_crossed_book_clears_though_round_trips_take_over_two_seconds() {
         s.cut.insert(BASE);
         s.rest(1, buy(100, 1));
         s.rest(2, sell(100, 1));
+        s.run_for(3_000);
+        assert_eq!(downs(&s), 1);
         (s.conditions.delay_ms, s.cut) = ((hop_ms, hop_ms), [].into());
         s.run_for(20_000);
         assert_eq!(s.trades, 1, "at {hop_ms} ms a hop");
