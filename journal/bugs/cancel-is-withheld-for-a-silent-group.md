@@ -12,4 +12,4 @@
 
 **Cost.** The wait stays, since only it lets a slow group show a second order, so that neither changes. The ask can trade meanwhile. The error takes as long again. A key that may not read now always sends two cancels, and a cancel with no market reads once more. With no market, a silent group outside the found order's market is still not reported, nor is any if no read has found the order.
 
-**Tests.** Python's `test_a_silent_group_stops_no_cancel_and_is_named` and `test_a_group_that_cannot_be_read_is_sent_the_cancel_too`.
+**Tests.** Python's `test_a_silent_group_stops_no_cancel_and_is_named` and `test_a_group_that_cannot_be_read_is_sent_the_cancel_too`. The expected failure is `test_known_issue_a_cancel_with_no_market_does_not_name_a_silent_third_group`.

@@ -1,6 +1,6 @@
 # `resolve` said that a paid transfer's repeat never ran
 
-**Fixed** in the client that signed the repeat. No other knows its client id.
+**Partly fixed:** in the client that signed the repeat. No other knows its client id.
 
 **Found by** a tester, with `clients8-resolve-says-a-paid-transfers-repeat-never-ran`.
 
@@ -12,4 +12,4 @@
 
 **Cost.** `resolve` may sign an action that changes nothing. A group does not answer that question for an order that it has forgotten, so that gets `retry_too_old` and not `forgotten`.
 
-**Tests.** Python's `test_resolve_asks_who_has_the_client_id_of_a_lost_try`. The wait for a pending holder has no test.
+**Tests.** Python's `test_resolve_asks_who_has_the_client_id_of_a_lost_try`. The wait for a pending holder has no test. The expected failure is `test_known_issue_another_program_is_told_that_a_lost_repeat_never_ran`.

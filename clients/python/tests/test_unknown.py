@@ -60,13 +60,8 @@ async def test_a_reduction_is_not_called_a_cancel_while_reads_are_slow(
         )
 
 
-@pytest.mark.parametrize("is_repeat", [True, False])
-async def test_resolve_asks_who_has_the_client_id_of_a_lost_try(
-    dev: Dev, trader: NewTrader, liar: Liar, is_repeat: bool
-) -> None:
-    client, payee = await trader([liar.url], timeout=3), hl.Key.generate().public
-    async with hl.Client(dev.network, dev.urls, client._key) as other:
-        paid = await other.transfer("EUR", 1, payee, client_id="pay" if is_repeat else "other")
+async def lose_a_transfer(client: hl.Client, liar: Liar, payee: str) -> str:
+    """Gives its id once it can no longer run. Its client id is "pay"."""
     await client.fetch_balance()
     liar.hold_requests()
     with pytest.raises(hl.OutcomeUnknown) as lost:
@@ -75,11 +70,32 @@ async def test_resolve_asks_who_has_the_client_id_of_a_lost_try(
         while (await client.fetch_fate(lost.value.id)).state == "not_yet":  # noqa: ASYNC110
             await asyncio.sleep(0.5)
     liar.heal()
+    return lost.value.id
+
+
+@pytest.mark.xfail(strict=True, raises=hl.NeverRan)
+async def test_known_issue_another_program_is_told_that_a_lost_repeat_never_ran(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    client, payee = await trader([liar.url], timeout=3), hl.Key.generate().public
+    async with hl.Client(dev.network, dev.urls, client._key) as other:
+        paid = await other.transfer("EUR", 1, payee, client_id="pay")
+        assert await other.resolve(await lose_a_transfer(client, liar, payee)) == paid
+
+
+@pytest.mark.parametrize("is_repeat", [True, False])
+async def test_resolve_asks_who_has_the_client_id_of_a_lost_try(
+    dev: Dev, trader: NewTrader, liar: Liar, is_repeat: bool
+) -> None:
+    client, payee = await trader([liar.url], timeout=3), hl.Key.generate().public
+    async with hl.Client(dev.network, dev.urls, client._key) as other:
+        paid = await other.transfer("EUR", 1, payee, client_id="pay" if is_repeat else "other")
+    lost = await lose_a_transfer(client, liar, payee)
     if is_repeat:
-        assert await client.resolve(lost.value.id) == paid
+        assert await client.resolve(lost) == paid
     else:
         with pytest.raises(hl.NeverRan):
-            await client.resolve(lost.value.id)
+            await client.resolve(lost)
 
 
 async def test_a_sales_repeat_is_the_same_action_whatever_is_left(
