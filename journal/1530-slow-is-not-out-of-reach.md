@@ -77,12 +77,15 @@ For plain orders, in four scenes, three quarters of the chosen limit filled 15,0
 
 ## What is left
 
+Of 677 fresh simulator seeds one failed, 41000168: a client took 13 s to learn of a refusal that its ledger had made at once. It passes since the book's line, which was no fix. It was not traced.
+
 - The cap answers a queue, and so lags by one round trip. A burst within one commit is bounded only by the 16,384. A count for each pair was not built: from a standing start it would refuse bursts that are carried today.
 - A hub whose commits leave it over 2 s after their time is silent to its partners, and they to it. Its ledger cannot tell that from a cut. One plain scene of the four had that.
 - A fence still lapses after 2 s. So beside a slow sender a cancel can pass an order, which then takes the next offer. Before, that order failed.
 
 ## What to look at on forty machines
 
+- The longest lock, first. [A starved host](bugs/slow-sweeps-appeal-and-collapse.md) took it past 10 s, where 0.7.0 did not.
 - `out_of_reach` in the hub's status, each second, after a stall. It should stay empty in the hub, and clear elsewhere within a round trip. If it fills, see whether the hub's messages leave late.
 - Sweeps that are refused as `overloaded` at the plain peak. There a round trip with the hub took about 0.8 s, which is close to their limit.
 - The hub's open fills and its longest commit just after a stall.

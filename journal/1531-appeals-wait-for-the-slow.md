@@ -14,7 +14,7 @@ It is put off **only as far as leaves the appeal its time.** That is 10 s, less 
 
 The least round trip gains 1 ms a second, so an overload does not shorten the wait. It is the median over all links, so no partner can move it.
 
-Only a timer moves. No message, mark or row changes, so groups of formats 7 and 8 sit on each other's panels as before. The model lets any timer fire at any moment, and so covers every such delay. It does not judge *how long* a lock lasts. The engine's tests do.
+Only a timer moves. No message, mark or row changes, so groups of formats 7 and 8 sit on each other's panels as before. The model lets any timer fire at any moment, and so covers every such delay. Its 14 large checks pass too. It does not judge *how long* a lock lasts. The engine's tests do.
 
 ## Figures
 
@@ -45,6 +45,8 @@ The longest lock with two of a sweep's groups out, in 100 to 150 seeds of `dista
 ## What it costs
 
 A partner that talks and stalls holds a lock for up to 10 s, and not 3.5. One that [stalls and then outbids](bugs/partner-that-feigns-slowness-and-outbids.md) now passes 10 s. A true stall of the hub still brings a burst of appeals.
+
+**On a starved host, real peers [held locks for longer](bugs/slow-sweeps-appeal-and-collapse.md) than before,** and past 10 s. The simulator did not show that.
 
 ## The cases that were never forgotten
 

@@ -1,6 +1,6 @@
 # Slow sweeps appealed to the panel, and that collapsed the network
 
-**Partly fixed.** The cause is gone in the simulator and the engine's tests. It has yet to be shown on real peers.
+**Partly fixed.** The collapse is gone in the simulator and the engine's tests. Real peers on a starved host make more fills, but hold their locks for longer.
 
 **Found by** a tester, on forty machines and with `stress7-slow-sweeps-appeal-and-collapse`. With no fault, two thirds of takers failed and funds were locked for 14 to 21 s.
 
@@ -12,4 +12,15 @@
 
 **Tests.** `commit` `slowness::slow_sweeps_end_with_no_appeal` and `a_partner_that_talks_and_stalls_holds_no_lock_for_ten_seconds`, and `sim` `drill::lateness`.
 
-**The script.** Its one run since failed, with a lock of 15.6 s. That was a debug build on five cores of a machine with a load of 200 on 32. It made 8,981 fills where the release makes over 30,000, so it shows neither the bug nor the fix.
+**The script still fails, and on a starved host locks are longer than before.** These are debug builds on five cores of a machine with a load of 100 on 32, one run each on one seed. The script wants a release build and six quiet cores, and has not had them.
+
+| | Longest lock, s | Fills | Takers failed |
+|---|---|---|---|
+| 0.7.0 | 10.9 | 12,459 | 78% |
+| With the fix | **16.8** | 23,742 | 62% |
+| 0.7.0, `--control` | 5.7 | 37,383 | 65% |
+| With the fix, `--control` | **10.6** | 51,044 | 54% |
+
+With a load of 200, the fix had 15.6 s and 8,981 fills.
+
+**Not traced.** The likeliest cause is that a starved group takes its slow commits for stalls, and leaves them out of its clock. It then sees too short a queue, lets in too many takers, and appeals after its latest time. Try group time for `Links::is_behind` and `Patience::left`, and an earlier latest time for fills of two groups.
