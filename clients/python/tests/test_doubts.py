@@ -1,13 +1,17 @@
 """Every read names the fill that a maker's group cannot decide, though its taker has the answer."""
 
 import asyncio
+import re
+import subprocess
+import time
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager
 from decimal import Decimal as D
+from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Dev, NewTrader, ccxt_config
+from conftest import Dev, NewTrader, Shown, ccxt_config, known, run, secret
 
 import harbourline as hl
 import harbourline.ccxt.pro
@@ -100,3 +104,24 @@ async def test_an_edit_that_it_keeps_out_counts_it_once_it_settles(
         assert "the old order has ended" in (edit.unplaced or "")
     read = await maker.fetch_order(edit.id)
     assert (read.filled, read.remaining, read.in_doubt) == (D("0.4"), D("0.6"), ())
+
+
+@known("a file with no request in it passes for an older release's")
+async def test_known_issue_a_statement_does_not_verify_without_it(
+    dev: Dev, trader: NewTrader, tmp_path: Path
+) -> None:
+    maker, taker, file = await trader(), await trader(), tmp_path / "statement.csv"
+    (key := tmp_path / "maker.key").touch(0o600)
+    key.write_text(secret(maker))
+    ask = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    await asyncio.sleep(1)
+    since = time.strftime("%FT%TZ", time.gmtime(ask.timestamp // 1000 + 1))
+    async with in_doubt(dev, maker, taker):
+        words = "--asset", "BTC", "--since", since, "--key", key, "--broker", "BTC/0"
+        run("statement", file, *words, "--genesis", dev.genesis)
+    text, cuts = re.subn("leaves out fills in doubt:[^,]*; otherwise ", "", file.read_text())
+    assert cuts == 1
+    file.write_text(text)
+    with pytest.raises(subprocess.CalledProcessError):  # noqa: PT012
+        run("verify", file, "--genesis", dev.genesis)
+        raise Shown

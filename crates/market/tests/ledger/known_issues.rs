@@ -116,3 +116,29 @@ fn known_issue_a_keeper_sees_the_owner_of_a_bid_that_never_trades() {
     let shown = [Gtc, Ioc].map(|tif| is_shown(buy(1, 1), tif));
     assert_eq!(shown, [false; 2], "the other group is told whose it is");
 }
+
+#[test]
+#[should_panic(expected = "the revoked key's edit is placed")]
+fn known_issue_an_edit_that_waits_in_its_book_is_placed_after_its_keys_revocation() {
+    let is_placed = |comes_first| {
+        let mut s = Script::delaying((2, 3), DELAY);
+        grant(&mut s, BASE);
+        let old = s.rest(OWNER, sell(100, 1));
+        let edit = Order { replaces: Some(old), ..Order::new(sell(90, 1), Gtc) };
+        let edit = s.request(OWNER, BASE, vec![Action::Place(edit)]);
+        let edit = Request { signer: Some(account(KEY)), ..edit };
+        if comes_first {
+            s.submit(KEY, &edit);
+            s.run_for(DELAY / 4);
+        }
+        let revocation = s.act(OWNER, BASE, Action::RevokeKey { key: account(KEY) });
+        assert_eq!((s.outcome(revocation), s.closed(old)), (Ok(0), None));
+        if !comes_first {
+            s.submit(KEY, &edit);
+        }
+        s.run_for(5 * DELAY);
+        ioc(&mut s, OTHER, buy(90, 1)) > 0
+    };
+    assert!(!is_placed(false));
+    assert!(!is_placed(true), "the revoked key's edit is placed");
+}

@@ -548,6 +548,30 @@ fn a_revoked_keys_stop_bars_no_order_that_has_heard_of_it() {
 }
 
 #[test]
+#[should_panic(expected = "the leaked key's order stays")]
+fn known_issue_a_revoked_keys_order_outlasts_a_cancel_all_of_the_session_that_it_named() {
+    let is_ended = |session| {
+        let (mut s, key) = (with_issuer(2), account(KEY));
+        by_owner(&mut s, vec![Action::GrantKey { key }]);
+        // The owner's program, in session 1, has heard nothing since.
+        let seen = s.request(OWNER, QUOTE, Vec::new()).seen;
+        let bid = vec![Action::Place(Order::new(buy(1, 1), TimeInForce::Gtc))];
+        let mut request = Request { signer: Some(key), ..s.request(OWNER, QUOTE, bid) };
+        request.stamp = request.stamp.map(|it| Stamp { session, sequence: 1 << 52, ..it });
+        let bid = s.submit(KEY, &request);
+        assert_eq!(s.outcome(bid), Ok(0));
+        by_owner(&mut s, vec![Action::RevokeKey { key }]);
+        s.run_for(2_000);
+        let stop = s.request(OWNER, QUOTE, vec![Action::CancelAll { market: None }]);
+        let stop = s.submit(OWNER, &Request { seen, ..stop });
+        s.answer(stop);
+        s.closed(bid).is_some()
+    };
+    assert!(is_ended(2));
+    assert!(is_ended(1), "the leaked key's order stays");
+}
+
+#[test]
 fn a_revoked_keys_disarming_bars_no_arming() {
     let mut s = after_a_leaked_keys(|_| Action::CancelAllAfter { after_ms: None });
     let arming = s.act(OWNER, QUOTE, Action::CancelAllAfter { after_ms: Some(600_000) });

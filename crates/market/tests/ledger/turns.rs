@@ -45,6 +45,27 @@ fn a_bid_that_was_saved_in_a_cut_which_its_keeper_has_not_noticed_has_the_first_
     assert_eq!(prices(&s, first), [100], "a later order had the offer");
 }
 
+#[test]
+#[should_panic(expected = "the sale has its own price")]
+fn known_issue_a_sale_at_the_end_of_a_cut_misses_the_price_of_an_answered_bid() {
+    let prices_if_cut_for = |more| {
+        let mut s = Script::new(2, 3);
+        let other = s.rest(2, buy(5, 1));
+        s.run_for(2_000);
+        s.cut.insert(BASE);
+        // This shows the bids' group that the book is away.
+        s.cancel(2, other);
+        s.run_for(3_000);
+        s.rest(0, buy(120, 1));
+        let sale = s.rest(1, sell(80, 1));
+        s.run_for(more);
+        s.finish();
+        prices(&s, sale)
+    };
+    assert_eq!(prices_if_cut_for(5_000), [120]);
+    assert_eq!(prices_if_cut_for(100), [120], "the sale has its own price");
+}
+
 /// What an ioc of this limit pays just after a sweep has tied the offer at 100. The sweep fails, and takes `lag` more to.
 fn behind_a_failing_sweep(limit: Ticks, lag: Millis) -> Vec<Ticks> {
     let mut s = Script::new(4, 3);
