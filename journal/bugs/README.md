@@ -8,6 +8,7 @@ Each bug that was found in format 3 or since has a file here: how it showed, its
 
 Nothing that matters has been fixed.
 
+- [Another program is told that a repeat never ran, though its first try did](another-program-is-told-that-a-repeat-never-ran.md)
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
 - [A fok that is open at the upgrade from format 6 completes with nothing](carried-fok-completes-with-nothing.md)
 - [A settled fill's certificate cannot be fetched while its other group is away](certificate-waits-for-its-other-group.md)
@@ -18,6 +19,7 @@ Nothing that matters has been fixed.
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [A dropped greeting costs a client 8 s](dropped-greeting-costs-eight-seconds.md)
 - [An order for an edit's old offer keeps that edit from taking](edit-is-kept-from-taking.md)
+- [An edit is placed after its key is revoked, or its market halted](edit-is-placed-after-a-revocation.md)
 - [An edit that still waits as an outage ends loses its turn](edit-loses-its-turn-at-a-healing.md)
 - [A CCXT edit that another machine repeats runs again](edit-repeated-elsewhere-runs-again.md)
 - [A failing sweep of a third home costs a seller its trade](failing-sweep-costs-a-seller-its-trade.md)
@@ -53,6 +55,8 @@ Nothing that matters has been fixed.
 - [A file whose commit was pruned before format 5 stops verifying after one handover](pruned-before-format-5-stops-verifying.md)
 - [A group that is cut off keeps its locks (KB16)](record-kb16-cut-off-keeps-locks.md)
 - [Retired keys of two groups deceive a new client in a partition](retired-keys-deceive-a-new-client.md)
+- [A revoked key's order outlasts a cancel-all](revoked-keys-order-outlasts-a-cancel-all.md)
+- [A sale at the end of a cut misses the price of an answered bid](sale-at-the-end-of-a-cut-misses-a-bid.md)
 - [Sealed work is cheap to cause](sealed-work-is-cheap-to-cause.md)
 - [A broker with no seat blames its peer for another group's outage](seatless-broker-blames-its-peer.md)
 - [A broker with no seat does not serve the opening balances](seatless-broker-has-no-opening.md)
@@ -61,6 +65,7 @@ Nothing that matters has been fixed.
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
 - [Watches of orders and balances cannot be resumed](some-watches-cannot-resume.md)
 - [A spare that is many seconds behind is called ready](spare-far-behind-is-called-ready.md)
+- [A statement verifies without its warning of fills in doubt](statement-verifies-without-its-doubt.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
 - [A sweep passes an older offer at the same price](sweep-passes-an-older-offer-at-its-price.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
@@ -75,6 +80,8 @@ The file says which case is left.
 
 - [Alerts and errors blame the wrong group, or none](alert-blames-a-sound-group.md)
 - [A replacement that spanned the upgrade from format 1 failed the audit for good](audit-fails-replacement-across-upgrade.md)
+- [A cancel by client id reached assets outside its market](cancel-by-client-id-reaches-other-assets.md)
+- [A cancel by client id was withheld if its market's other group was silent](cancel-is-withheld-for-a-silent-group.md)
 - [A cancel of a retry's id left the order open](cancel-of-a-retrys-id.md)
 - [A liar's cancel passes a sweep that a third group opens](cancel-passes-a-third-homes-sweep.md)
 - [Pages of candles lost trades](candle-pages-lose-trades.md)
@@ -86,6 +93,7 @@ The file says which case is left.
 - [A group that starts cut off after ten minutes takes no cancels](cut-off-restart-takes-no-cancels.md)
 - [A debtor was refused an offer that sweeps fought over long ago](debtor-is-refused-an-old-contest.md)
 - [The example bot did less than its guide says](example-bot-does-less-than-its-guide.md)
+- [With a firm's fee, the last of a holding could never be sold](fee-bars-the-last-sale.md)
 - [A basket of FIX market orders was rejected between sites](fix-basket-of-market-orders-is-rejected.md)
 - [The JavaScript package does not allow for the program around it](javascript-does-not-allow-for-its-host.md)
 - [An overload held locks past 10 s, and outlasted its cause](kb13-overload.md)
@@ -104,6 +112,7 @@ The file says which case is left.
 - [A flood that history drops anyway pushes out what it should keep](passing-requests-flush-a-retention.md)
 - [A replacement that never trades can hold up later takers](place-holds-up-takers-at-no-cost.md)
 - [Python's client does not allow for the program around it](python-does-not-allow-for-its-host.md)
+- [`resolve` said that a paid transfer's repeat never ran](resolve-says-a-repeat-never-ran.md)
 - [Brokers never left a member that dropped only seals](seal-dropper-is-never-left.md)
 - [A sweep's last attempt leaves no time for an appeal](sim-forging-group-delays-a-sweep.md)
 - [A cancel by a shared client id changed one of two orders, if a look-up was slow](slow-look-up-takes-back-one-of-two-orders.md)
@@ -189,6 +198,7 @@ A file may still note a small limit of its fix.
 - [A mistyped order id exited with 1, and not 2](bad-order-id-exits-as-a-failure.md)
 - [A proof took a bar for a cancel, and accused an honest group](bar-is-taken-for-a-cancel.md)
 - [A bare acknowledgement had one route](bare-acknowledgement-has-one-route.md)
+- [A batch's order ran before its earlier cancel](batch-loses-its-order.md)
 - [Sweeps that lost a contest were charged for harm that they never did](beaten-sweeps-are-charged.md)
 - [A day's books hold half of a trade](books-hold-half-a-trade.md)
 - [One honest broker was not enough](brokers-are-counted-four-ways.md)
@@ -344,7 +354,6 @@ A file may still note a small limit of its fix.
 - [Peers and clients never connected over a long link](far-peers-never-connect.md)
 - [A filled order had no fate while the seller's group was down](fate-needs-the-partner.md)
 - [Actions had no fate a minute after an overload](fates-outlast-an-overload.md)
-- [With a firm's fee, the last of a holding could never be sold](fee-bars-the-last-sale.md)
 - [A member that fetches a flood keeps only the flood](fetched-flood-pushes-out-history.md)
 - [A switch that fired after a stall stopped its markets again](fired-switch-stops-a-market-again.md)
 - [A first try could be dated in the future](first-try-dated-in-the-future.md)
@@ -471,6 +480,7 @@ A file may still note a small limit of its fix.
 - [A switch that is not renewed passes an earlier order](lapsed-switch-passes-earlier-order.md)
 - [One account's lapsing sessions kept everyone from the book](lapsing-sessions-hide-the-book.md)
 - [A market's last fill put its successor down](last-fill-puts-the-successor-down.md)
+- [Lowering a last sale's fee changed its repeat, and showed a sealed order's key](last-sales-fee-was-fitted-unasked.md)
 - [A late approval of an asset said that its symbol was taken](late-approval-says-symbol-is-taken.md)
 - [A cancel-all that was signed late ended its own program's next quote](late-cancel-all-cites-next-quote.md)
 - [A late renewal left a switch half fired](late-renewal-leaves-a-switch-half-fired.md)
@@ -668,6 +678,7 @@ A file may still note a small limit of its fix.
 - [The page erased an unseen answer, misnamed a late fill, and gave a false deadline](page-erases-unseen-answer.md)
 - [The page hid a trader's latest trades once older history was pruned](page-hides-kept-trades.md)
 - [The page mixed up two keys between tabs](page-mixes-up-keys-between-tabs.md)
+- [The page signed an order after a later "Cancel all"](page-order-outlives-cancel-all.md)
 - [The page paid or ordered twice in an outage](page-pays-twice-in-an-outage.md)
 - [The page reduced an edited order too far](page-reduces-edited-order-too-far.md)
 - [A reload put the page on another market](page-reload-changes-the-market.md)
