@@ -39,6 +39,12 @@ The trial also let a fok that could never fill be refused out of its turn. Five 
 | An edit lost its turn to its owner's own later cancel | Only to an order for its old offer, or to an earlier entry for that offer | The later cancel is behind it anyway. |
 | A lone sweep passed older offers at its price | It waits. | It can be in no ring. |
 
+## What it costs as built
+
+With the same load, takers wait 273/477 ms, against format 7's 268/391, and none is `contended`. Sweeps cost more, since takers wait for their picks. In the hottest market takers wait 291/511 ms with no sweeps, 492/909 with 14 a second, and 711/1,602 with 141. Real peers were not measured.
+
+The judge has no exceptions now, and explains all of 100,000 plain races with the audit on. In 114 of them an edit is `contended`.
+
 ## The audit
 
 The audit and the checker run a plain book in the order of the `Released` moves, and know nothing of marks. They check that no entry took or ended what an earlier waiting order would take if it ran now. The keeper states when an edit has, keeps or loses its turn (`Waits`), and when it may not take (the new move `Barred`). Format 7's copy is in `audit/src/book/format_7`.

@@ -10,6 +10,7 @@ Nothing that matters has been fixed.
 
 - [Another program is told that a repeat never ran, though its first try did](another-program-is-told-that-a-repeat-never-ran.md)
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
+- [The audit fails some honest histories of format 7](audit-fails-format-7-at-its-limits.md)
 - [A fok that is open at the upgrade from format 6 completes with nothing](carried-fok-completes-with-nothing.md)
 - [A settled fill's certificate cannot be fetched while its other group is away](certificate-waits-for-its-other-group.md)
 - [A client shows its orders to brokers that it was not given](client-turns-to-unlisted-brokers.md)
@@ -584,6 +585,7 @@ A file may still note a small limit of its fix.
 - [One client id took back two orders, and the answer told of one](one-name-takes-back-two-orders.md)
 - [One stalled group held up or failed a whole batch](one-stalled-group-fails-a-batch.md)
 - [One trader took all the room for waiting actions](one-trader-takes-all-room-to-wait.md)
+- [One trader's reductions had all other buyers refused](one-traders-ends-shut-out-buyers.md)
 - [Python listed no trades of an open order](open-order-lists-no-trades.md)
 - [An open order lost its client id at the upgrade from format 4](open-order-loses-its-client-id.md)
 - [An open order's time moved with each read](open-order-time-moves.md)
@@ -776,6 +778,7 @@ A file may still note a small limit of its fix.
 - [A backlog of sealed commits never drained](record-liar-slows-group-after-handover.md)
 - [`reduce` called an order that was still claiming not open](reduce-calls-live-order-not-open.md)
 - [A reduction counted in another market's lots](reduce-in-anothers-steps.md)
+- [A bid that was reduced in a cut was closed at the healing](reduced-bid-vanishes-after-a-cut.md)
 - [Two clients gave a reduced order its old size](reduced-order-has-its-old-size.md)
 - [A reduced offer that others took whole was called cancelled](reduced-own-offer-called-cancelled.md)
 - [A reduction ended an offer that a match then gave back](reduction-ends-an-offer-in-a-match.md)
@@ -868,6 +871,7 @@ A file may still note a small limit of its fix.
 - [A stranger held up a cancel for 19 s, and bought the offer](stranger-holds-up-a-cancel.md)
 - [A market's successor broke retries, cursors, streams and halts](successor-breaks-retries-cursors-and-halts.md)
 - [A sweep on both sides of a market and a gtc waited for each other for two seconds](sweep-and-gtc-wait-for-each-other.md)
+- [A sweep dated a trade after its bid had expired](sweep-dates-a-trade-after-an-expiry.md)
 - [A sweep's locks still pass 10 s between distant sites](sweep-duel-outlasts-the-patience.md)
 - [A sweep filled after a cancel by its client id had found none](sweep-fills-after-its-cancel-by-client-id.md)
 - [A sweep was given up while it still had time to try again](sweep-given-up-in-its-last-pause.md)
@@ -900,6 +904,7 @@ A file may still note a small limit of its fix.
 - [`verify` ignored entries above a statement's header](verify-ignores-rows-above-the-header.md)
 - [An order that had waited was both before and after another](waiter-is-both-before-and-after.md)
 - [A peer that was process 1 ignored a stop while it waited](waiting-container-ignores-stop.md)
+- [A waiting edit cost the bids of an outage their turn](waiting-edit-costs-saved-bids-their-turn.md)
 - [An ioc that had waited sold at 96, past a bid at 100](waiting-order-passes-a-later-sweeps-pick.md)
 - [Waiting replacements slowed every commit](waiting-replacements-slow-every-commit.md)
 - [Two waits for sweeps ended at the wrong time](waits-for-sweeps-had-wrong-ends.md)

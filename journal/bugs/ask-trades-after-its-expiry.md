@@ -14,7 +14,7 @@
 | A resting bid, which it takes | The same | One hop |
 | A claim from a group whose clock is ahead | The keeper, after the sender's lock (F2) | The gap between the clocks |
 
-A sweep's grant is dated in the same way, but was not tried.
+Since format 8 [a sweep fails instead](sweep-dates-a-trade-after-an-expiry.md).
 
 **Why the bids' cure does not carry over.** A sender can date a trade back to a bid's last moment because it sees that expiry coming, and holds its watermark there (S5). It hears of an ask only with the pick, when its watermark may have passed. An ask that takes can arrive and expire within one hop, so no warning is early enough. None of these was built:
 
@@ -34,4 +34,4 @@ A proof that lacks the record says so under `not shown`, and does not fail. File
 
 **What this gives up.** D14 said that every such trade is *dated* before the expiry. For an ask it now says *picked*. A trade's `time` can still be a hop later than the expiry, so the tester's script, which compares those two, still fails. An ordinary certificate does not show the pick. Each way to move the date was worse, as the table says.
 
-**Tests.** In `market`, `one_book::expiry::a_proof_shows_*`: the three rows and a sweep, each also with the record left out, and with the keeper's history signed anew to pick at the expiry. They replace four expected failures that asserted the date. The audit already fails a late pick (`doctored::an_offer_is_picked_after_its_expiry`). No test has a member hide the record from the client.
+**Tests.** In `market`, `one_book::expiry::a_proof_shows_*`: the three rows, each also with the record left out, and with the keeper's history signed anew to pick at the expiry. They replace four expected failures that asserted the date. The audit already fails a late pick (`doctored::an_offer_is_picked_after_its_expiry`). No test has a member hide the record from the client.

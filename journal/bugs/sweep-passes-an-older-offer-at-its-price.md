@@ -6,6 +6,14 @@
 
 **Cause.** A sweep holds lots in other books, so it may not wait for an older sweep (C5). If it could pass nothing it would die: in the trial 720 of 1,378 sweeps were then refused in a hot market, and 16 of 137 in a quieter one.
 
+**Tried.** A sweep that can fill as things are may wait a little for the older offer, and then pass it. That is no deadlock, since it gives up in time for an older sweep ([the patch](../trials/patient-sweeps.patch)). It explains the races, but sweeps then queue behind each other, and takers behind them. So it is not built. These are single runs in made-up time, with [1510](../1510-one-line-for-each-book.md)'s load and waits as p50/p99 in ms:
+
+| It waits for | Races of 1,500 with no explanation | Sweeps, at 14 a second | Sweeps, at 141 a second | Of those 1,414, `contended` | Takers in that market |
+|---|---|---|---|---|---|
+| Nothing, as built | 6 | 519/1,421 | 940/2,908 | 0 | 711/1,602 |
+| An eighth of its time | 0 | | 1,476/4,293 | 100 | 815/1,716 |
+| Half of it | 0 | 991/3,161 | 2,869/4,838 | 337 | 1,124/1,857 |
+
 **Tests.** These two in `market` are expected to fail:
 
 - `known_issue_a_sweep_passes_no_older_offer_at_its_price_that_a_failing_sweep_has_picked`

@@ -117,7 +117,7 @@ pub const LEAST_STOPS: usize = 2;
 /// wait gets a provisional answer.
 pub const MAX_WAITING_READS: usize = 16_384;
 
-/// A sender's entries that one keeper has yet to call done. Past it new orders are refused (D24).
+/// A sender's orders that one keeper has yet to call done. Past it new ones are refused (D24).
 pub const ENTRY_WINDOW: usize = 16_384;
 /// New offers that a sender keeps for one keeper that is out of reach (D19).
 pub const MAX_UNSENT: usize = 65_536;

@@ -72,10 +72,14 @@ impl Context {
     /// Each payer's pledge has come by now. So the time is no earlier than the fill's locks in either
     /// group of a trade, whichever clock is ahead (S5).
     pub fn grant(&mut self, fill: FillId, mut trades: Vec<Trade>, out: &mut Output) {
-        let payers = trades.iter().map(|trade| self.market(trade.market).paying_group(trade.side));
-        let time = payers.map(|payer| self.clocks.after(payer, self.now)).max();
+        let time = self.date_of_grant(&trades);
         trades.iter_mut().for_each(|trade| trade.time = time);
         self.engine.grant(fill, trades, out);
+    }
+
+    pub fn date_of_grant(&self, trades: &[Trade]) -> Option<Millis> {
+        let payers = trades.iter().map(|trade| self.market(trade.market).paying_group(trade.side));
+        payers.map(|payer| self.clocks.after(payer, self.now)).max()
     }
 
     /// A trade that could not be dated after its payer's lock would settle behind that group's watermark.

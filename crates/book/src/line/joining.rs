@@ -20,10 +20,11 @@ impl Book {
         line.count += 1;
         line.creates.extend(entry.placing().map(|new| (ticket.side, new.party.order)));
         line.sweeps.extend(matches!(entry, Entry::Sweep(_)).then_some(ticket.number));
-        let (entry, turn) = (entry.clone(), Turn::Kept);
+        let (came_at, entry, turn) = (self.state.now, entry.clone(), Turn::Kept);
         let (placed_at, has_waited, is_yielding, has_yielded, touch) = Default::default();
         let new = Waiter {
             number,
+            came_at,
             ticket,
             entry,
             turn,

@@ -37,6 +37,7 @@ enum Turn {
 struct Waiter {
     /// Of its arrival.
     number: u64,
+    came_at: Millis,
     ticket: Ticket,
     entry: Entry,
     turn: Turn,

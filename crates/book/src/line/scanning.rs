@@ -137,7 +137,11 @@ impl Book {
     }
 
     /// An order that `finds_no_room` to wait is refused (D24).
-    fn apply(&mut self, Waiter { number, ticket, entry, turn, .. }: Waiter, finds_no_room: bool) {
+    fn apply(
+        &mut self,
+        Waiter { number, came_at, ticket, entry, turn, .. }: Waiter,
+        finds_no_room: bool,
+    ) {
         let line = &mut self.state.line;
         line.count -= 1;
         entry.placing().map(|new| line.creates.remove(&(ticket.side, new.party.order)));
@@ -145,7 +149,7 @@ impl Book {
         self.state.events.extend(is_barred.then_some(Event::Barred(ticket)));
         self.emit(Event::Released(ticket));
         if ticket.side == Side::Buy && entry.placing().is_some() && self.state.down.is_none() {
-            self.state.last_bid_at = self.state.now;
+            self.state.last_bid_at = came_at.max(self.state.last_bid_at);
         }
         match &entry {
             Entry::Place { order, .. } if is_barred => {

@@ -15,6 +15,8 @@ struct Offer {
     order: Placing,
     arrival: u64,
     left: Lots,
+    /// The picked lots that a reduction has left no room for.
+    excess: Lots,
     picked: Lots,
     counted: Lots,
     open: Lots,
@@ -29,6 +31,7 @@ struct Waiter {
     entry: Entry,
     wait: Wait,
     arrival: u64,
+    came_at: Millis,
     /// Its place in the line as an order, and as an end.
     turn: Option<u64>,
     placed: Option<u64>,
@@ -218,6 +221,7 @@ impl Naive {
                 order,
                 arrival,
                 left,
+                excess: 0,
                 picked: counted + open,
                 counted,
                 open,
@@ -256,18 +260,27 @@ impl Naive {
         }
     }
 
-    fn reduce(&mut self, at: usize, lots: Lots) {
-        let offer = &mut self.offers[at];
-        offer.left = offer.left.min(lots - offer.picked);
-        let offer = *offer;
-        let Offer { left, picked, counted, .. } = offer;
-        self.rule(&offer.order, Ruling::Sized { lots: left + picked - counted, counted });
+    /// While the book is down, a bid's open picks may not count.
+    fn outlasts(&self, offer: &Offer, lots: Lots) -> bool {
+        let is_unsure = self.down.is_some() && offer.order.limit.side == Side::Buy;
+        offer.picked - offer.open * Lots::from(is_unsure) < lots
+            || offer.left + offer.picked - offer.excess <= lots
     }
 
-    fn apply(&mut self, Waiter { ticket, entry, arrival, is_barred, .. }: Waiter) {
+    fn reduce(&mut self, at: usize, lots: Lots) {
+        let offer = &mut self.offers[at];
+        let size = lots.min(offer.left + offer.picked - offer.excess);
+        (offer.left, offer.excess) =
+            (size.saturating_sub(offer.picked), offer.picked.saturating_sub(size));
+        let offer = *offer;
+        let counted = offer.counted;
+        self.rule(&offer.order, Ruling::Sized { lots: size - counted, counted });
+    }
+
+    fn apply(&mut self, Waiter { ticket, entry, arrival, came_at, is_barred, .. }: Waiter) {
         let by_entry = Ending::Entry(ticket.number);
         if ticket.side == Side::Buy && entry.placing().is_some() && self.down.is_none() {
-            self.last_bid_at = self.now;
+            self.last_bid_at = self.last_bid_at.max(came_at);
         }
         let is_earlier = |offer: &Offer, owner| {
             (offer.order.limit.side, offer.order.party.owner) == (ticket.side, owner)
@@ -279,9 +292,7 @@ impl Naive {
             }
             Entry::End { order, .. } => _ = self.close(order, by_entry),
             Entry::Reduce { order, lots, .. } => match self.live(order) {
-                Some(at) if self.offers[at].picked + self.offers[at].left.min(1) <= lots => {
-                    self.reduce(at, lots)
-                }
+                Some(at) if self.outlasts(&self.offers[at], lots) => self.reduce(at, lots),
                 _ => _ = self.close(order, by_entry),
             },
             Entry::Replace(new) => {
@@ -378,8 +389,10 @@ impl Naive {
     pub fn end_pick(&mut self, id: ActionId, lots: Lots, back: Lots) {
         let Some(at) = self.find(id) else { return };
         let offer = &mut self.offers[at];
+        let cut = back.min(offer.excess);
+        offer.excess -= cut;
         (offer.left, offer.picked, offer.open) =
-            (offer.left + back, offer.picked - back, offer.open - lots);
+            (offer.left + back - cut, offer.picked - back, offer.open - lots);
         if offer.left + offer.open == 0 {
             self.offers.remove(at);
         }
@@ -397,8 +410,18 @@ impl Naive {
         let (arrival, (placed, wanted, is_confirmed, is_barred)) =
             (self.arrivals, Default::default());
         let turn = (!entry.is_end()).then_some(arrival);
-        let new =
-            Waiter { ticket, entry, wait, arrival, turn, placed, wanted, is_confirmed, is_barred };
+        let new = Waiter {
+            ticket,
+            entry,
+            wait,
+            arrival,
+            came_at: self.now,
+            turn,
+            placed,
+            wanted,
+            is_confirmed,
+            is_barred,
+        };
         self.waiters.push(new);
         self.place_ends();
     }

@@ -432,3 +432,15 @@ fn known_issue_an_edit_that_waits_as_an_outage_ends_has_its_turn_among_the_order
         assert_eq!(trades(&events), [(winner, 1, 1)], "a later order has had the bid");
     }
 }
+
+#[test]
+fn a_bid_that_has_waited_through_a_stall_costs_no_saved_bid_its_turn() {
+    let mut rig = book_of(&[order(1, 1, (Buy, 10, 1))]);
+    let (ticket, edit) = (rig.ticket(Buy), replace(1, order(2, 1, (Buy, 11, 1))));
+    rig.call(|book, now| book.enter(ticket, &edit, Wait { fence: 0, until: 300 }, now));
+    rig.now = 5_000;
+    rig.place(order(3, 2, (Sell, 80, 1)));
+    rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
+    rig.place(Placing { date: 2_000, ..order(4, 3, (Buy, 120, 1)) });
+    assert_eq!(trades(&rig.call(|book, now| book.set_down(None, now))), [(3, 4, 1)]);
+}

@@ -69,7 +69,7 @@ fn groups_that_upgrade_early_end_their_fills_and_serve_their_traders() {
 
     rig.stage(&[members("GOLD"), members("WITNESS")].concat(), 0);
     rig.await_ready(&rig.programs.new, [4; 4]);
-    rig.newer("sell GOLD/EUR 1 10 --tif fok --key buyer --broker EUR/0");
+    rig.newer("sell GOLD/EUR 1 10 --tif fok --key buyer --broker EUR/0 --force");
     rig.newer("balances --key maker");
     rig.stop_and_audit(5);
 }

@@ -19,7 +19,7 @@ impl Exchange {
     /// Whether a bid's keeper has room for it (D24).
     pub(crate) fn sender_admits(&self, limit: &Limit) -> Verdict {
         let link = self.sender.links.get(&self.cx.half(limit.market).1);
-        let is_full = link.is_some_and(|link| link.undone >= ENTRY_WINDOW);
+        let is_full = link.is_some_and(|link| link.in_window() >= ENTRY_WINDOW);
         if is_full { Err(Reason::Overloaded) } else { Ok(()) }
     }
 

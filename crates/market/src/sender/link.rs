@@ -56,6 +56,10 @@ pub struct Awaited {
     pub effect: Effect,
 }
 
+fn is_end(awaited: Option<Awaited>) -> bool {
+    awaited.is_some_and(|it| matches!(it.effect, Effect::Ends | Effect::Replaces { .. }))
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Link {
     /// The number of the last entry.
@@ -66,7 +70,9 @@ pub struct Link {
     /// A cell for each entry from the oldest that is awaited to the last.
     awaited: VecDeque<Option<Awaited>>,
     /// The entries that the keeper has yet to call done, awaited or not (D24).
-    pub undone: usize,
+    undone: usize,
+    /// The awaited entries that place no new order. Their owners' shares bound them (B4).
+    ends: usize,
     /// The keeper's last question, until that has been answered (D10).
     pub question: Option<u64>,
     /// The entry of the last offer that was answered with no word, until the keeper has come so far.
@@ -81,8 +87,14 @@ impl Link {
             self.awaited.push_back(awaited);
         }
         self.undone += 1;
+        self.ends += usize::from(is_end(awaited));
         self.last += 1;
         self.last
+    }
+
+    /// The undone entries that count against the window (D24).
+    pub fn in_window(&self) -> usize {
+        self.undone.saturating_sub(self.ends)
     }
 
     fn first_awaited(&self) -> u64 {
@@ -98,6 +110,7 @@ impl Link {
         let position = number.checked_sub(self.first_awaited())?;
         let awaited = self.awaited.get_mut(position.try_into().ok()?)?.take();
         while self.awaited.pop_front_if(|cell| cell.is_none()).is_some() {}
+        self.ends -= usize::from(is_end(awaited));
         awaited
     }
 

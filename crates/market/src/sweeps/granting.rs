@@ -225,12 +225,13 @@ impl Exchange {
         self.cx.grant(fill, trades, out);
     }
 
-    /// One time dates all of a grant, so none of its offers may have expired since it was picked.
+    /// One time dates all of a grant, so none of its offers may have expired by then.
     fn check_trades(&self, open: &Open, trades: &[Trade]) -> Result<(), Reason> {
         self.check_grantable(open)?;
+        let date = self.cx.date_of_grant(trades);
         let has_expired = |trade: &Trade| {
             let slot = self.offers.slot_of(&trade.offer.order);
-            slot.is_none_or(|slot| self.offers[slot].expires_at <= self.cx.now)
+            slot.is_none_or(|slot| Some(self.offers[slot].expires_at) <= date)
         };
         if trades.len() > MAX_TRADES {
             Err(Reason::TooManyOffers)

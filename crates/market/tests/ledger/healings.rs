@@ -193,3 +193,18 @@ fn a_sale_that_finds_some_lots_passes_no_better_bid_that_was_saved() {
     }
     assert!(refusals > 0, "no sale ran ahead of the bid");
 }
+
+#[test]
+fn a_bid_that_its_group_has_reduced_alone_stays_though_a_sale_had_picked_more_than_that() {
+    let mut s = Script::new(5, 3);
+    let order = s.rest(OWNER, buy(100, 10));
+    s.cut.insert(QUOTE);
+    s.place(OTHER, sell(100, 5), Ioc);
+    let reduction = s.act(OWNER, QUOTE, Action::Reduce { order, market: MarketId(0), lots: 3 });
+    assert!(matches!(s.answer(reduction), Record::Reduced(_)));
+    s.cut.clear();
+    s.run_for(8_000);
+    let sale = s.place(OTHER, sell(100, 5), Ioc);
+    assert_eq!(s.outcome(sale), Ok(3));
+    s.finish();
+}

@@ -64,7 +64,12 @@ impl Matching {
         for offer in self.offers.within(taker) {
             if plan.left == 0 || plan.is_blocked {
                 break;
-            } else if plan.takes.len() == MAX_TRADES || plan.own.len() == MAX_TRADES {
+            }
+            let is_full = match taker.is_owners(offer) {
+                true => plan.own.len() == MAX_TRADES && may_end(taker, offer),
+                false => plan.takes.len() == MAX_TRADES,
+            };
+            if is_full {
                 return Plan { is_cut_short: true, ..plan };
             } else if taker.is_owners(offer) {
                 plan.own.push(offer.id());
@@ -148,7 +153,7 @@ impl Matching {
     }
 
     pub fn bar_to_whole(&self, plan: &Plan) -> Option<Reason> {
-        if plan.is_cut_short || plan.own.len() > MAX_OWN_OFFERS {
+        if plan.is_cut_short || plan.own.len() - usize::from(plan.is_blocked) > MAX_OWN_OFFERS {
             return Some(Reason::TooManyOffers);
         }
         let reason = if plan.is_blocked { Reason::SelfTrade } else { Reason::NotEnoughOffered };

@@ -27,7 +27,7 @@ pub struct Waiter {
     pub entry: Entry,
     /// Counts the book's entries.
     arrival: u64,
-    came: Moment,
+    pub came: Moment,
     wait: Wait,
     /// For an edit that has had its turn as an order, the offers that it would have taken on arrival.
     wanted: Option<Vec<ActionId>>,

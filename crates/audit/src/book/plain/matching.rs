@@ -14,7 +14,7 @@ pub struct Matching {
     /// Why nothing is picked.
     pub down: Option<Reason>,
     pub now: Millis,
-    /// When a bid last took effect while the book was up (D16).
+    /// When the last bid came that has taken effect while the book was up (D16).
     pub last_bid_at: Millis,
     /// The order that has taken effect, while it has more to take.
     taker: Option<Offer>,
@@ -126,7 +126,10 @@ impl Matching {
     pub fn reduce(&mut self, id: &ActionId, size: Lots, number: u64) {
         let Some(&offer) = self.offers.get(id) else { return };
         let lots = size.saturating_sub(offer.counted).min(offer.order.limit.lots);
-        if size <= offer.counted.saturating_add(offer.picked) && lots < offer.order.limit.lots {
+        // A sender may have reduced it alone, and will then refuse the picks that are still open (D18).
+        let is_unsure = self.down.is_some() && offer.side() == Side::Buy;
+        let picked = offer.picked.saturating_sub(if is_unsure { offer.unsettled } else { 0 });
+        if size <= offer.counted.saturating_add(picked) && lots < offer.order.limit.lots {
             self.end(id, Ending::Entry(number));
         } else {
             self.rulings.push((offer, Ruling::Sized { lots, counted: offer.counted }));

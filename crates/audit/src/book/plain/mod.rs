@@ -54,7 +54,7 @@ impl Book {
         if let Some(id) = waiter.order().as_ref().map(Offer::id) {
             require!(book.offers.get(&id).is_none(), AtMostOnce, "{id} enters its book twice");
             if side == Side::Buy && book.down.is_none() {
-                book.last_bid_at = book.now;
+                book.last_bid_at = waiter.came.time.max(book.last_bid_at);
             }
         }
         self.line.check_ends(waiter, book)?;

@@ -68,8 +68,7 @@ fn judge(
 pub fn close_offers(view: &View, tally: &mut Tally) {
     follow(view, |book, happening| {
         let Happening::Runs(end, _) = *happening else { return };
-        let ends =
-            |it: &Offer| !matches!(*end.entry, Entry::Reduce { lots, .. } if !it.is_ended_by(lots));
+        let ends = |it: &Offer| !matches!(*end.entry, Entry::Reduce { lots, .. } if !it.is_ended_by(lots, book.down.is_some()));
         for offer in book.covered(end).into_iter().filter(|it| it.free() > 0 && ends(it)) {
             let (id, at) = (offer.id(), book.now.at);
             let Some(act) =

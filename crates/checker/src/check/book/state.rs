@@ -70,7 +70,7 @@ pub struct Book<'a> {
     pub ties: BTreeMap<Ticket, Tie<'a>>,
     fills: HashMap<FillId, (Id, &'a [Pick])>,
     pub down: Option<Reason>,
-    /// When a bid last ran while it was up. None that follows counts as earlier (D16).
+    /// When the last bid came that has run while it was up. None that follows counts as earlier (D16).
     last_bid_at: u64,
     /// The last question whose answer the keeper has told it of.
     pub heard: u64,
@@ -92,9 +92,11 @@ impl Offer<'_> {
         (self.date, self.priority.2)
     }
 
-    /// Whether a reduction to this size leaves nothing of it, and so is a cancel (D11).
-    pub fn is_ended_by(&self, lots: u64) -> bool {
-        lots <= self.picked && lots < self.size
+    /// Whether a reduction to this size leaves nothing of it, and so is a cancel (D11). While the book is down, the
+    /// open picks of a bid do not count, since its group may have reduced it alone (D18).
+    pub fn is_ended_by(&self, lots: u64, is_down: bool) -> bool {
+        let is_unsure = is_down && self.order.limit.side == Side::Buy;
+        lots <= if is_unsure { self.spent } else { self.picked } && lots < self.size
     }
 
     pub fn free(&self) -> u64 {
@@ -239,7 +241,7 @@ impl<'a> Book<'a> {
         let placed = entry.placing().map(|order| (order, self.size_of(entry, order)));
         let was_sure = self.is_sure_to_run(entry);
         if waiter.ticket.side == Side::Buy && placed.is_some() && self.down.is_none() {
-            self.last_bid_at = self.now.time;
+            self.last_bid_at = waiter.entered.time.max(self.last_bid_at);
         }
         let refusal = self.refuses_edit(entry);
         let obstacle = placed.and_then(|(order, (lots, _))| {
@@ -247,7 +249,9 @@ impl<'a> Book<'a> {
         });
         match *entry {
             Entry::Reduce { order, lots, .. }
-                if self.offer(order).is_some_and(|it| !it.is_ended_by(lots)) =>
+                if self
+                    .offer(order)
+                    .is_some_and(|it| !it.is_ended_by(lots, self.down.is_some())) =>
             {
                 self.offer_mut(order).into_iter().for_each(|it| it.size = it.size.min(lots));
             }
@@ -361,7 +365,7 @@ impl<'a> Book<'a> {
         let Some(offer) = self.offer_mut(id) else { return };
         offer.picked = offer.picked.saturating_sub(lots.saturating_sub(settled));
         offer.spent += settled;
-        if offer.spent >= offer.size {
+        if offer.spent >= offer.size && offer.spent >= offer.picked {
             self.remove(id);
         }
     }

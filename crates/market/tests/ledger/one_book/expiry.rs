@@ -82,7 +82,7 @@ fn a_cancel_and_an_expiry_that_cross_close_an_offer_once() {
 }
 
 /// An ask with its expiry, after each way in which the bid's group or its clock dates a trade past that.
-fn late_asks() -> [(Script, ActionId, Millis); 4] {
+fn late_asks() -> [(Script, ActionId, Millis); 3] {
     let meet = |life, before: fn(&mut Script), after: fn(&mut Script)| {
         let mut s = Script::new(2, 3);
         before(&mut s);
@@ -99,7 +99,6 @@ fn late_asks() -> [(Script, ActionId, Millis); 4] {
         meet(12, |_| (), |s| _ = s.place(2, buy(100, 1), Gtc)),
         meet(7, |s| _ = s.rest(2, buy(100, 1)), |_| ()),
         meet(500, run_ahead, |s| _ = s.place(2, buy(100, 1), Ioc)),
-        meet(500, run_ahead, |s| _ = s.sweep(2, &[(buy(100, 1), &[])])),
     ]
 }
 
@@ -133,4 +132,29 @@ fn a_proof_shows_a_broken_promise_if_an_ask_was_picked_at_its_expiry() {
         });
         assert!(!prove(&s, ask, |_| true).holds);
     }
+}
+
+#[test]
+fn no_sweep_dates_a_trade_after_its_bid_has_expired_though_another_payers_clock_is_ahead() {
+    for (life, filled) in [(1_000, None), (5_000, Some(2))] {
+        let mut s = Script::new(3, 2);
+        s.groups[1].ahead = 1_500;
+        let expires_at = Some(s.now + life);
+        s.order(0, Order { expires_at, ..Order::new(on(1, buy(100, 1)), Gtc) });
+        s.rest(0, on(2, buy(100, 1)));
+        let sweep = s.sweep(1, &[(on(1, sell(100, 1)), &[]), (on(2, sell(100, 1)), &[])]);
+        assert_eq!(s.outcome(sweep).ok(), filled, "{life} ms");
+        s.finish();
+    }
+}
+
+#[test]
+fn no_sweep_dates_a_trade_after_its_ask_has_expired() {
+    let mut s = Script::new(2, 3);
+    s.groups[QUOTE.index()].ahead = 1_000;
+    let expiry = s.now + 500;
+    expiring(&mut s, sell(100, 1), expiry);
+    let sweep = s.sweep(2, &[(buy(100, 1), &[])]);
+    assert!(s.outcome(sweep).is_err());
+    s.finish();
 }

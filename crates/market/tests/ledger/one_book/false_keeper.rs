@@ -272,6 +272,32 @@ fn fills_that_never_end_keep_a_cancelled_bid_for_under_ten_seconds() {
 }
 
 #[test]
+fn one_traders_ends_leave_the_window_to_orders() {
+    use harbourline_market::bounds::ENTRY_WINDOW;
+    let mut liar = Liar::new();
+    (liar.s.conditions.restores, liar.s.conditions.repeats, liar.s.conditions.seats) =
+        (0.0, 0.0, 4);
+    let bids = vec![Action::Place(Order::new(buy(1, 1), Gtc)); limits::MAX_ACTIONS];
+    let bids = liar.s.request(0, QUOTE, bids);
+    liar.s.submit(0, &bids);
+    liar.idle(10);
+    let reduce = |at| Action::Reduce { order: bids.id_at(at), market: MarketId(0), lots: 1 };
+    let reductions = Vec::from_iter((0..limits::MAX_ACTIONS).map(reduce));
+    for _ in 0..=ENTRY_WINDOW / limits::MAX_ACTIONS {
+        let request = liar.s.request(0, QUOTE, reductions.clone());
+        liar.s.submit(0, &request);
+    }
+    liar.idle(40);
+    let late = liar.bid(Order::new(buy(100, 1), Gtc));
+    assert!(!liar.s.answers.contains_key(&late));
+    let count = |message: &Message| match message {
+        Message::Entries(sent) => sent.entries.len(),
+        _ => 0,
+    };
+    assert!(liar.heard().map(count).sum::<usize>() > ENTRY_WINDOW);
+}
+
+#[test]
 fn a_keeper_that_is_done_with_nothing_is_sent_only_a_window_of_orders_but_every_end() {
     use harbourline_market::bounds::ENTRY_WINDOW;
     let mut liar = Liar::new();
