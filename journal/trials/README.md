@@ -220,3 +220,5 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 `tags-for-owners.patch` gives a book a tag in place of each owner, in two forms that both fail ([1592](../1592-tags-for-owners.md)).
 
 `patient-sweeps.patch` applies to `49a3ffb1`. A sweep waits for an older offer at its price, for its time over `PART`. With `SWEEPS_EVERY=6`, the example `load` makes every sixth ioc of one market a sweep ([the bug](../bugs/sweep-passes-an-older-offer-at-its-price.md)).
+
+`least-age.patch` gives a retention a least age, and refuses the heaviest keys when young history crowds it. `finds/funded-flood` measures it ([1620](../1620-a-least-age-for-history.md)).
