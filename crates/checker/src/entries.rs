@@ -35,7 +35,7 @@ formats! {
     pub enum Word {
         Picked(FillId, Picks), Ruled(Id, Ruling), Done(u64), BestAsk(u64, Option<u64>),
         Swept { fill: FillId, party: Party, picks: Vec<(u16, Pick)>, own_offers: Vec<Id> },
-        Unswept(FillId, Reason),
+        Unswept(FillId, Reason), ShortOfSpace(bool),
     }
     pub struct Picks { pub market: u64, pub taker: Id, pub side: Side, pub picks: Vec<Pick> }
     #[derive(Copy)] pub struct Pick { pub maker: Id, pub price: u64, pub lots: u64 }

@@ -322,6 +322,7 @@ fn book_records() -> Vec<Record> {
         Reply::BestAsk(market, Some(price)),
         Reply::Swept(swept.into()),
         Reply::Unswept(fill, Reason::Contended),
+        Reply::ShortOfSpace(true),
     ]);
     let sweep = book::Sweeping {
         fill,

@@ -17,8 +17,9 @@ const AGAIN: Micros = 1_000_000;
 pub struct Duties {
     pub key: SecretKey,
     pub disclosure: Disclosure,
-    /// The ledger's revision and this member's readiness when it last looked, and when that was.
-    seen: Option<(u64, bool)>,
+    /// The ledger's revision, this member's readiness and its group's lack of space when it last looked, and
+    /// when that was.
+    seen: Option<(u64, bool, bool)>,
     looked_at: Micros,
     again_at: Option<Micros>,
     pub awaits_ledger: bool,
@@ -65,7 +66,7 @@ impl Peer {
         let (replica, wait) = (&self.member.replica, &mut self.shared.admission.lease_wait);
         let (ledger, is_active) = (replica.machine(), replica.is_caught_up());
         wait.begins_at(ledger.members().unsure_from(&self.cx.genesis, replica.group_time()));
-        let seen = Some((ledger.members().revision(), is_active));
+        let seen = Some((ledger.members().revision(), is_active, self.member.must_save_space(now)));
         drop(ledger);
         if std::mem::replace(&mut self.duties.seen, seen) == seen && !is_due {
             return;
@@ -104,6 +105,9 @@ impl Peer {
         let words = words.chain(members.calls_roll().then_some(present));
         let own = Some(&self.duties.disclosure).filter(|own| *own != members.disclosures().of(by));
         let words = words.chain(own.cloned().map(Membership::Disclosure));
+        let must_save = self.member.must_save_space(self.cx.now.monotonic);
+        let is_news = members.must_save_space[by.index()] != must_save;
+        let words = words.chain(is_news.then_some(Membership::MustSaveSpace(must_save)));
         let (upgrade, staged) = (ledger.upgrade(), self.time_to_upgrade());
         let is_news = upgrade.is_trading() && upgrade.staged[by.index()] != staged;
         let words = words.chain(is_news.then_some(Membership::Upgrade(staged)));

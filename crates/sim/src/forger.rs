@@ -155,6 +155,7 @@ fn twist_reply(reply: &mut Reply, rng: &mut Rng) {
         Reply::Done(number) => *number += 1,
         Reply::BestAsk(_, price) => *price = Some(rng.random_range(0..200)),
         Reply::Unswept(_, reason) => *reason = Reason::Contended,
+        Reply::ShortOfSpace(is_short) => *is_short = !*is_short,
     }
 }
 

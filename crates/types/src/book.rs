@@ -300,6 +300,8 @@ pub enum Reply {
     Swept(Box<Swept>),
     /// The sweep has no picks in this sender's markets, or those that it had are on offer again.
     Unswept(FillId, Reason),
+    /// Whether the keeper is short of disk space, and so wants no bid that takes nothing (D24).
+    ShortOfSpace(bool),
 }
 
 /// What a keeper says to one sender at the end of a commit.

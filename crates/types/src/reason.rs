@@ -88,8 +88,8 @@ pub enum Reason {
         "nobody can sign for the account to be paid, or it is a reserve that is closed or would pay itself"
     )]
     UnusableAccount,
-    /// Only peers say this. It is in no record.
-    #[error("the group is short of disk space, and takes no new orders or transfers")]
+    /// A peer says this of its own group. A record says it of the group that keeps a bid's book (D24).
+    #[error("a group is short of disk space, and takes no new orders or transfers")]
     DiskFull,
     #[error("the group's free room is used up, and the free balance does not cover the bond")]
     BondNeeded,

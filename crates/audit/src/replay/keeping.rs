@@ -405,7 +405,11 @@ impl Replay {
             match reply {
                 Reply::Ruled(order, ruling) => sender.untold.tell(order, ruling)?,
                 Reply::Done(number) => sender.untold.finish(number)?,
-                Reply::Picked(..) | Reply::BestAsk(..) | Reply::Swept(_) | Reply::Unswept(..) => {}
+                Reply::Picked(..)
+                | Reply::BestAsk(..)
+                | Reply::Swept(_)
+                | Reply::Unswept(..)
+                | Reply::ShortOfSpace(_) => {}
             }
         }
         if let Some(question) = question {

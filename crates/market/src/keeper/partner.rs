@@ -16,6 +16,8 @@ const MOST_FAILED: usize = 1024;
 pub struct Partner {
     pub books: BTreeMap<MarketId, Kept>,
     pub questions: Questions,
+    /// Whether the sender was last told that this group is short of disk space.
+    pub told_short: bool,
     /// The number of the sender's last entry.
     pub arrived: u64,
     /// When its last entries came, and whether no order has come since its last long silence.

@@ -24,9 +24,15 @@ impl Partner {
         }
     }
 
-    /// A sender that is out of reach gets no price or question, since those would pile up. Returns
-    /// when this partner next needs a commit.
-    fn send_replies(&mut self, cx: &mut Context, to: GroupId, out: &mut Output) -> Option<Millis> {
+    /// A sender that is out of reach gets no price, word of space or question, since those would pile up.
+    /// Returns when this partner next needs a commit.
+    fn send_replies(
+        &mut self,
+        cx: &mut Context,
+        to: GroupId,
+        is_short: bool,
+        out: &mut Output,
+    ) -> Option<Millis> {
         let verdict = cx.engine.admits(to, cx.now);
         let (can_trade, is_in_reach) =
             (verdict.is_ok() && !self.books.is_empty(), verdict != Err(Reason::GroupUnreachable));
@@ -34,6 +40,9 @@ impl Partner {
         let question = question.filter(|_| is_in_reach);
         if is_in_reach {
             self.tell_best_asks();
+            if std::mem::replace(&mut self.told_short, is_short) != is_short {
+                self.replies.push(Reply::ShortOfSpace(is_short));
+            }
         }
         let mut parts = in_parts(std::mem::take(&mut self.replies));
         let blank = Replies { time: cx.now, ..Replies::default() };
@@ -49,10 +58,11 @@ impl Partner {
 
 impl Exchange {
     pub(crate) fn send_replies(&mut self, out: &mut Output) {
+        let is_short = self.members.is_short_of_space();
         let timers = self.keeper.partners.iter_mut().filter_map(|(sender, partner)| {
             partner.work = 0;
             partner.record_moves(out);
-            partner.send_replies(&mut self.cx, *sender, out)
+            partner.send_replies(&mut self.cx, *sender, is_short, out)
         });
         (self.keeper.wake_at, self.keeper.work) = (timers.min(), 0);
     }

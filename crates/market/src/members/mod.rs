@@ -40,6 +40,8 @@ pub struct Members {
     pub(crate) inquiries: Inquiries,
     revision: u64,
     disclosures: Disclosures,
+    /// Each member's last word on whether the group must. An upgrade carries none, since each gives it again.
+    pub must_save_space: [bool; SEATS],
     /// Of the last handover, once they are sent.
     tidings: Option<Tidings>,
     /// Whether they are unheard, and bar any choice.
@@ -62,6 +64,11 @@ impl Members {
 
     pub fn disclosures(&self) -> &Disclosures {
         &self.disclosures
+    }
+
+    /// One member's word is not enough, or a liar could stop all bids.
+    pub(crate) fn is_short_of_space(&self) -> bool {
+        self.must_save_space.iter().filter(|word| **word).count() >= 2
     }
 
     pub fn candidates(&self) -> Candidates {
@@ -224,6 +231,10 @@ impl Members {
             }
             Membership::Disclosure(word) => {
                 self.revision += u64::from(self.disclosures.set(author, word));
+            }
+            Membership::MustSaveSpace(word) => {
+                let last = std::mem::replace(&mut self.must_save_space[author.index()], *word);
+                self.revision += u64::from(last != *word);
             }
             Membership::Lineage(_) | Membership::Upgrade(_) | Membership::Motion(_) => {}
             Membership::Vouch { height, header } => {

@@ -11,12 +11,15 @@ mod grants;
 mod link;
 mod unsent;
 
+use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use harbourline_types::book::{Replies, Reply};
-use harbourline_types::{GroupId, Limit, MarketId, Millis, Output, Reason, Side, Ticks};
+use harbourline_types::{
+    GroupId, Limit, MarketId, Millis, Order, Output, Reason, Side, Ticks, TimeInForce,
+};
 use link::Link;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 pub use unsent::KEPT_BACK;
 use unsent::Unsent;
 
@@ -25,6 +28,8 @@ pub struct Sender {
     links: BTreeMap<GroupId, Link>,
     /// As each market's keeper last told it.
     best_asks: BTreeMap<MarketId, Ticks>,
+    /// The keepers whose last word was that they are short of disk space.
+    short_of_space: BTreeSet<GroupId>,
     pub unsent: Unsent,
     next_timer: Option<Millis>,
 }
@@ -56,6 +61,15 @@ impl Exchange {
         self.cx.serves(market) && self.cx.half(market) == (Side::Buy, keeper)
     }
 
+    /// A keeper stores every bid, so one that is short of space gets only those that may take an ask (D24).
+    pub(crate) fn check_keepers_space(&self, order: &Order) -> Verdict {
+        let (side, keeper) = self.cx.half(order.limit.market);
+        let is_short = side == Side::Buy && self.sender.short_of_space.contains(&keeper);
+        let may_take =
+            order.tif != TimeInForce::PostOnly && self.sender.seems_to_cross(&order.limit);
+        if is_short && !may_take { Err(Reason::DiskFull) } else { Ok(()) }
+    }
+
     pub(crate) fn take_replies(&mut self, keeper: GroupId, replies: Replies, out: &mut Output) {
         // The keeper's time dates a pick (D14), but one that holds its clock back gains only so long.
         let picked_at = replies.time.max(self.cx.now.saturating_sub(self.longest_silence()));
@@ -84,6 +98,8 @@ impl Exchange {
                 Reply::BestAsk(market, _) if !self.is_kept_by(market, keeper) => {}
                 Reply::BestAsk(market, Some(ask)) => _ = self.sender.best_asks.insert(market, ask),
                 Reply::BestAsk(market, None) => _ = self.sender.best_asks.remove(&market),
+                Reply::ShortOfSpace(true) => _ = self.sender.short_of_space.insert(keeper),
+                Reply::ShortOfSpace(false) => _ = self.sender.short_of_space.remove(&keeper),
             }
         }
         let link = self.sender.link(keeper);

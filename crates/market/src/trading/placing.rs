@@ -48,6 +48,7 @@ impl Exchange {
         self.cx.check_open(limit.market)?;
         self.check_fee_payee(fee.as_ref())?;
         self.check_expiry(order)?;
+        self.check_keepers_space(order)?;
         if named.is_some_and(|offer| offer.group != self.cx.half(limit.market).1) {
             return Err(Reason::WrongOffer);
         } else if let Some(old) = &order.replaces {

@@ -9,7 +9,7 @@ use harbourline_peer::{Peer, Setup, Status};
 use harbourline_store::MemoryDisk;
 use harbourline_types::io::{DiskReply, Event, Lie, Pack, Space};
 use harbourline_types::{
-    BrokerMessage, Bytes, ClientMessage, Consent, Digest, Fetch, Member, Record, Select,
+    BrokerMessage, Bytes, ClientMessage, Consent, Digest, Fetch, Member, Reason, Record, Select,
     StoredCommit, codec, fixture,
 };
 
@@ -497,14 +497,15 @@ fn a_commit_over_the_limit_is_fetched_only_once_two_members_offer_it() {
     }
 }
 
+fn set_short(net: &mut Net, peer: PeerId, is_short: bool) {
+    let space = Space { free_bytes: 1, reserve_bytes: 2, is_short, ..Space::default() };
+    net.tell(peer, Event::Disk(DiskReply::Space(space)));
+    net.run(100);
+}
+
 #[test]
 fn a_group_that_is_short_of_space_takes_cancels_and_fills_but_no_new_orders() {
     let mut net = network();
-    let set_short = |net: &mut Net, peer, is_short| {
-        let space = Space { free_bytes: 1, reserve_bytes: 2, is_short, ..Space::default() };
-        net.tell(peer, Event::Disk(DiskReply::Space(space)));
-        net.run(100);
-    };
     set_short(&mut net, MEMBER, true);
     let [first, second, _] = [11, 11, 10].map(|price| rest(&mut net, 0, Side::Sell, price, 1));
 
@@ -529,6 +530,36 @@ fn a_group_that_is_short_of_space_takes_cancels_and_fills_but_no_new_orders() {
 
     set_short(&mut net, MEMBERS[3], false);
     rest(&mut net, 0, Side::Sell, 10, 1);
+}
+
+#[test]
+fn a_keeper_that_is_short_of_space_is_sent_no_bid_that_takes_nothing() {
+    let mut net = network();
+    let send = |net: &mut Net, action| {
+        let id = net.submit(1, action, Options::default());
+        let Some((_, Outcome::Answered(answer))) = net.outcome(id) else { panic!("no answer") };
+        answer
+    };
+    let bid = |price, tif| order(limit(0, Side::Buy, price, 1), tif);
+    rest(&mut net, 0, Side::Sell, 10, 1);
+    set_short(&mut net, MEMBER, true);
+    let earlier = send(&mut net, bid(5, TimeInForce::Gtc));
+    assert_eq!(earlier.resting(), 1, "one member's word stops nothing");
+
+    set_short(&mut net, MEMBERS[3], true);
+    for tif in [TimeInForce::Gtc, TimeInForce::PostOnly, TimeInForce::Ioc] {
+        assert_eq!(send(&mut net, bid(5, tif)).refusal(), Some(Reason::DiskFull));
+    }
+    assert_eq!(send(&mut net, bid(10, TimeInForce::PostOnly)).refusal(), Some(Reason::DiskFull));
+    let Action::Place(mut edit) = bid(6, TimeInForce::Gtc) else { panic!("not an order") };
+    edit.replaces = Some(earlier.id);
+    assert_eq!(send(&mut net, Action::Place(edit)).refusal(), Some(Reason::DiskFull));
+    assert_eq!(send(&mut net, bid(10, TimeInForce::Gtc)).fills.len(), 1);
+    let cancel = send(&mut net, Action::Cancel { order: earlier.id });
+    assert!(matches!(cancel.record, Record::Closed { .. }), "the edit left its offer");
+
+    set_short(&mut net, MEMBERS[3], false);
+    assert_eq!(send(&mut net, bid(5, TimeInForce::Gtc)).resting(), 1);
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub enum Membership {
     Motion(Box<crate::SignedMotion>),
     /// As `Present`, from a member that holds evidence against this seat.
     PresentBesideLiar(Seat),
+    /// Whether this member finds that its group must save disk space. It replaces its last word (K6).
+    MustSaveSpace(bool),
 }
 
 /// An operator's word on who should hold a seat. It takes the place of its last on that seat.
