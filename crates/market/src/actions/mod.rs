@@ -61,10 +61,12 @@ pub struct Actions {
     pub tries: Tries,
     pub lapsed: Lapsed,
     pub retries: Retries,
+    /// When owners with no funds will have earned back all that history has kept for them (K9).
+    pub free_history_owed_until: Millis,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct SavedActions(BTreeMap<Key, Stage>, Horizon, Limits);
+pub struct SavedActions(BTreeMap<Key, Stage>, Horizon, Limits, Millis);
 
 impl Actions {
     /// Starts an action of which nothing is known.
@@ -201,7 +203,12 @@ impl Actions {
             .chain(buckets(Section::Tries, self.tries.0.freeze()))
             .chain(buckets(Section::Retries, self.retries.0.freeze()));
         (
-            SavedActions(self.under_way.sorted(), self.horizon.clone(), self.names.limits.clone()),
+            SavedActions(
+                self.under_way.sorted(),
+                self.horizon.clone(),
+                self.names.limits.clone(),
+                self.free_history_owed_until,
+            ),
             tables,
         )
     }
@@ -219,10 +226,11 @@ impl Actions {
         }
     }
 
-    pub fn restored(mut self, SavedActions(under_way, horizon, limits): SavedActions) -> Actions {
+    pub fn restored(mut self, saved: SavedActions) -> Actions {
+        let SavedActions(under_way, horizon, limits, free_history_owed_until) = saved;
         self.names.limits = limits;
         under_way.into_iter().for_each(|(key, stage)| _ = self.under_way.insert(key, stage));
-        Actions { horizon, ..self }
+        Actions { horizon, free_history_owed_until, ..self }
     }
 }
 

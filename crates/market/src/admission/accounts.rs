@@ -103,7 +103,8 @@ impl Exchange {
         if lacks_room && self.accounts.find(&key).is_none() && !self.accounts.has_funds(&key) {
             return Err(Reason::BondNeeded);
         }
-        let is_noted = self.accounts.withdraw_passes(&self.cx, &key, out);
+        let is_noted =
+            self.accounts.withdraw_passes(&self.cx, &key, out) && !self.is_free_history_spent();
         self.acknowledge(party, 0, out);
         self.accounts.note(party, Action::RevokeKey { key }, is_noted, out);
         Ok(())

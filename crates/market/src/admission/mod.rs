@@ -2,6 +2,7 @@
 
 mod accounts;
 mod client_ids;
+mod free_history;
 mod named;
 pub mod prefetch;
 mod room;
@@ -14,8 +15,8 @@ use crate::exchange::Exchange;
 use crate::tables::{Key, Lookup};
 use crate::trading::Manner;
 use harbourline_types::{
-    Action, ActionId, Fate, Millis, Order, Output, Party, Reason, Record, Request, SignedRequest,
-    TimeInForce,
+    Account, Action, ActionId, Fate, Millis, Order, Output, Party, Reason, Record, Request,
+    SignedRequest, TimeInForce,
 };
 use std::sync::Arc;
 
@@ -64,8 +65,13 @@ impl Exchange {
             }
             self.follow_through(out);
         }
-        if !sets_lasting_switch || !out.records()[first_record..].iter().any(is_acknowledgement) {
-            self.pass_if_idle(request, first_record, out);
+        let records = &out.records()[first_record..];
+        if (!sets_lasting_switch || !records.iter().any(is_acknowledgement))
+            && self.is_idle(request, records)
+        {
+            self.let_pass(first_record, request.admit_by, out);
+        } else if skipped.len() < request.actions.len() {
+            self.use_free_history(signed);
         }
     }
 
@@ -90,6 +96,7 @@ impl Exchange {
         let (request, action) = (&signed.request, &signed.request.actions[position].1);
         let signing = self.cx.signing((request, position), out)?;
         self.accounts.authorise(&self.cx, request, action)?;
+        self.check_free_history(request, action)?;
         if action.is_order() {
             if self.actions.is_barred(request.admit_by, &party) {
                 return Err(Reason::CancelledFirst);
@@ -230,10 +237,13 @@ impl Exchange {
     /// Whether an audit will need `request` if it is acknowledged. It must know that an account
     /// uses its switch, but not how that was set while there were no funds.
     fn sets_lasting_switch(&self, request: &Request) -> bool {
-        let is_renewal =
-            || self.accounts.settings_of(&request.owner).is_some_and(|it| it.has_set_switch());
         request.actions.iter().any(|(_, it)| matches!(it, Action::CancelAllAfter { .. }))
-            && !is_renewal()
+            && !self.has_set_switch(&request.owner)
+            && !self.is_free_history_spent()
+    }
+
+    fn has_set_switch(&self, owner: &Account) -> bool {
+        self.accounts.settings_of(owner).is_some_and(|it| it.has_set_switch())
     }
 
     /// Whether an account with funds, or one of its trading keys, has signed `request`.
@@ -241,10 +251,8 @@ impl Exchange {
         self.accounts.is_paid_for(request)
     }
 
-    /// Lets history drop the records of `request`, which start at `first`, if they answer all of
-    /// it and change nothing.
-    fn pass_if_idle(&self, request: &Request, first: usize, out: &mut Output) {
-        let records = &out.records()[first..];
+    /// Whether history may drop the `records` of `request`: they answer all of it and change nothing.
+    fn is_idle(&self, request: &Request, records: &[Record]) -> bool {
         let changes_nothing = |record: &Record| {
             matches!(
                 record,
@@ -258,13 +266,10 @@ impl Exchange {
                     | Record::Acknowledged { .. }
             )
         };
-        if records.iter().all(changes_nothing)
+        records.iter().all(changes_nothing)
             && records.iter().any(|record| !matches!(record, Record::Skipped { .. }))
             && !self.is_paid_for(request)
             && records.iter().filter_map(Record::subject).eq(request.identified().map(|it| it.0))
-        {
-            self.let_pass(first, request.admit_by, out);
-        }
     }
 
     /// Lets history drop the records from `first` on, once nobody can ask what happened by `time`.

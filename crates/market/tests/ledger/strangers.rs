@@ -54,3 +54,56 @@ fn a_request_with_no_grant_is_in_neither_history_nor_the_statement_of_the_owner_
         assert_eq!(is_kept(OWNER, signer), (false, false), "signed by {signer}");
     }
 }
+
+/// The bytes of the requests that history keeps for good.
+fn lasting_bytes(s: &Script) -> usize {
+    let mut bytes = 0;
+    for commit in &s.groups[QUOTE.index()].history {
+        let records = Vec::from_iter(commit.clone().into_whole().decoded().map(|(_, it)| it));
+        let passes =
+            |at| records.iter().any(|it| matches!(it, Record::Passing(it) if it.contains(at)));
+        let requests =
+            (0..).zip(&records).filter(|(at, it)| it.request().is_some() && !passes(*at));
+        bytes += requests.map(|(_, it)| codec::size(it)).sum::<usize>();
+    }
+    bytes
+}
+
+#[test]
+fn new_keys_share_one_allowance_of_history_and_can_still_revoke_once_it_is_spent() {
+    let key = account(GRANTED);
+    let switch = Action::CancelAllAfter { after_ms: Some(600_000) };
+    let [grant, revoke] = [Action::GrantKey { key }, Action::RevokeKey { key }];
+    let mut s = Script::new(2, 2);
+    let act = |s: &mut Script, owner, action: &Action| {
+        let id = s.act(owner, QUOTE, action.clone());
+        s.outcome(id)
+    };
+    let pad = |s: &mut Script, owner, action: &Action| {
+        let mut actions = vec![Action::Place(Order::new(buy(1, 1), TimeInForce::Gtc)); 250];
+        (actions[0], actions[1]) = (action.clone(), Action::CancelAll { market: None });
+        let request = s.request(owner, QUOTE, actions);
+        let id = s.submit(owner, &request);
+        s.outcome(id)
+    };
+    assert_eq!([&switch, &grant].map(|it| act(&mut s, NO_FUNDS, it)), [Ok(0); 2]);
+    let taken = (100..200).take_while(|owner| pad(&mut s, *owner, &switch).is_ok()).count();
+    assert!((10..100).contains(&taken), "{taken} were kept");
+
+    let before = lasting_bytes(&s);
+    for owner in 200..260 {
+        let own = Action::RevokeKey { key: account(owner) };
+        _ = pad(&mut s, owner, [&switch, &grant, &own][owner as usize % 3]);
+        assert_eq!(act(&mut s, owner, &own), Ok(0));
+    }
+    assert_eq!(lasting_bytes(&s), before);
+
+    assert_eq!(pad(&mut s, NO_FUNDS, &revoke), Err(Reason::BondNeeded));
+    assert_eq!(act(&mut s, NO_FUNDS, &switch), Ok(0));
+    let revoked = s.act(NO_FUNDS, QUOTE, revoke);
+    assert!(matches!(s.answer(revoked), Record::Acknowledged { closed: 1, .. }));
+    assert_eq!([&switch, &grant].map(|it| act(&mut s, OWNER, it)), [Ok(0); 2]);
+    s.run_for(120_000);
+    assert_eq!(act(&mut s, STRANGER, &grant), Ok(0));
+    s.finish();
+}
