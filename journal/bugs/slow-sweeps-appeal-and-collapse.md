@@ -23,4 +23,6 @@
 
 With a load of 200, the fix had 15.6 s and 8,981 fills.
 
-**Not traced.** The likeliest cause is that a starved group takes its slow commits for stalls, and leaves them out of its clock. It then sees too short a queue, lets in too many takers, and appeals after its latest time. Try group time for `Links::is_behind` and `Patience::left`, and an earlier latest time for fills of two groups.
+**Not traced.** The likeliest cause is that a starved group takes its slow commits for stalls, and leaves them out of its clock. It then sees too short a queue, lets in too many takers, and appeals after its latest time.
+
+**Tried.** [An earlier latest time, by group time](../trials/appeals-by-group-time.patch), gave the control 12.6 s and only 18,057 fills. So either earlier appeals hurt, or these runs are mostly noise. Group time for `Links::is_behind` is untried. First repeat the four runs on quiet cores.
