@@ -1,6 +1,6 @@
 # New keys with no funds flush a retention
 
-**Fixed.**
+**Partly fixed:** such keys can still add 2 MiB an hour, where the manual promised nothing, and can keep that allowance spent.
 
 **Found by** a tester, with `ledger8-new-keys-flush-a-retention`.
 
