@@ -8,11 +8,14 @@ Each bug that was found in format 3 or since has a file here: how it showed, its
 
 Nothing that matters has been fixed.
 
-- [Another program is told that a repeat never ran, though its first try did](another-program-is-told-that-a-repeat-never-ran.md)
+- [Another order's fill in doubt bars a read of an order's trades](another-orders-doubt-bars-an-orders-trades.md)
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
 - [The audit fails some honest histories of format 7](audit-fails-format-7-at-its-limits.md)
+- [A cancel by client id misses the order behind a refused edit](cancel-misses-the-order-behind-a-refused-edit.md)
 - [A fok that is open at the upgrade from format 6 completes with nothing](carried-fok-completes-with-nothing.md)
 - [A settled fill's certificate cannot be fetched while its other group is away](certificate-waits-for-its-other-group.md)
+- [Edits that meet their owner's offers stall a market](chained-self-trades-stall-a-market.md)
+- [A cancel fails in a cut, though its group's brokers are listed](client-strays-to-the-far-side-of-a-cut.md)
 - [A client shows its orders to brokers that it was not given](client-turns-to-unlisted-brokers.md)
 - [The client core's warnings and reasons do not reach Python or JavaScript](cores-reasons-do-not-reach-the-caller.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
@@ -33,6 +36,7 @@ Nothing that matters has been fixed.
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
 - [A market's keeper sees who owns each bid](keeper-sees-who-owns-each-bid.md)
+- [An appeal that waits for a slow partner comes too late](late-appeal-holds-a-lock-past-10-s.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
 - [A seller that loses a race can prove nothing](losing-seller-has-no-proof.md)
 - [A link that loses packets is slow to get its courier](lossy-link-is-slow-to-get-its-courier.md)
@@ -61,6 +65,7 @@ Nothing that matters has been fixed.
 - [Sealed work is cheap to cause](sealed-work-is-cheap-to-cause.md)
 - [A broker with no seat blames its peer for another group's outage](seatless-broker-blames-its-peer.md)
 - [A broker with no seat does not serve the opening balances](seatless-broker-has-no-opening.md)
+- [Self-trades upset the upgrade from format 7](self-trades-upset-the-upgrade-from-7.md)
 - [A short cut has takers refused](short-cut-has-a-line-refused.md)
 - [Three simulator seeds break a limit of time](sim-seeds-that-wait-too-long.md)
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
@@ -68,6 +73,7 @@ Nothing that matters has been fixed.
 - [A spare that is many seconds behind is called ready](spare-far-behind-is-called-ready.md)
 - [A statement verifies without its warning of fills in doubt](statement-verifies-without-its-doubt.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
+- [A stranger's cancels fill a group's disks](strangers-cancels-fill-the-disks.md)
 - [A sweep passes an older offer at the same price](sweep-passes-an-older-offer-at-its-price.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [Takers are refused as a load begins, and for 5 s after a surge](takers-are-refused-around-a-surge.md)
@@ -106,6 +112,7 @@ The file says which case is left.
 - [Retired keys could forge a sound group's part in an appeal (KB5)](kb5-retired-keys-forge-an-appeal.md)
 - [A very large commit was never served](large-commit-is-never-served.md)
 - [A new asset failed every granted key's calls over all assets](listing-fails-a-granted-keys-calls.md)
+- [New keys with no funds flush a retention](new-keys-flush-a-retention.md)
 - [ops-absent-archive-skips-trades: an honest member denied history that it could not read](ops-absent-archive-skips-trades.md)
 - [Members signed other commits at heights of their own history](ops-copy-back-signs-used-heights.md)
 - [In an overload most orders were refused as `group_unreachable`](overload-is-called-unreachable.md)
@@ -201,6 +208,7 @@ A file may still note a small limit of its fix.
 - [A bare acknowledgement had one route](bare-acknowledgement-has-one-route.md)
 - [A batch's order ran before its earlier cancel](batch-loses-its-order.md)
 - [Sweeps that lost a contest were charged for harm that they never did](beaten-sweeps-are-charged.md)
+- [Bids use up the reserve of a group that is short of space](bids-eat-a-short-keepers-reserve.md)
 - [A day's books hold half of a trade](books-hold-half-a-trade.md)
 - [One honest broker was not enough](brokers-are-counted-four-ways.md)
 - [The built-in liar's orders were all refused](built-in-liar-gave-no-mark.md)
