@@ -6,4 +6,4 @@
 
 **Cause.** It fails on the doubts of the account's balance, and not on those of the order, which a read of its fate would name. No fix was tried.
 
-**Test.** None yet.
+**Test.** Python's `known_issue_it_bars_no_read_of_another_orders_trades`.

@@ -6,4 +6,4 @@
 
 **Cause.** `take_back_named` resolves the id once, to the heir that still waits, and its `End` names only that. The book can [now refuse the heir](post-only-edit-destroys-its-offer.md), and the old offer then gets the id back. No fix was tried.
 
-**Test.** None yet.
+**Test.** `known_issue_a_cancel_behind_an_edit_that_its_book_refuses_misses_the_old_offer`, in `market`.

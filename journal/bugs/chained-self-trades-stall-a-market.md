@@ -6,4 +6,4 @@
 
 **Cause.** In `yields`, each such edit waits once for the last end on the other side. It counts that from when it first meets its own offer, which it does not while the edit before it hinders it. So the waits come one after another. No fix was tried.
 
-**Test.** None yet.
+**Test.** None.

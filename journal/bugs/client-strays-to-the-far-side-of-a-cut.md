@@ -6,4 +6,4 @@
 
 **Cause,** guessed from the timings. The read of another asset moves the client to a broker on the far side. It then tries the others at about one a second, and gives up after 9 s.
 
-**Test.** None yet.
+**Test.** None.

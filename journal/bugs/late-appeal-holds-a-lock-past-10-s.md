@@ -6,4 +6,4 @@
 
 **Cause.** `Patience::left` puts the appeal off until 9 s less four round trips, by the median link. A quorum without the slow partner needs links beyond that median. It also goes by running time, so the group's own stalls add to the 10 s.
 
-**Test.** None yet.
+**Test.** None.

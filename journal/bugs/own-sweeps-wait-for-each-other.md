@@ -18,4 +18,4 @@
 
 **No fix was tried.** The younger could die at once as `contended` whenever `gives_way` holds, and try again later. To refuse it for good at once would be wrong if the older then fails.
 
-**Test.** None yet. `harbourline sim --seeds 7209697` shows it.
+**Test.** None. `harbourline sim --seeds 7209697` shows it.

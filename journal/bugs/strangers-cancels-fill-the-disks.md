@@ -6,4 +6,4 @@
 
 **Cause.** A member that is short of space admits every request that only takes something back, whoever has signed it. It asks `is_paid_for` only in an overload. No fix was tried.
 
-**Test.** None yet.
+**Test.** None.

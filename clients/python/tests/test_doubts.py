@@ -125,3 +125,20 @@ async def test_known_issue_a_statement_does_not_verify_without_it(
     with pytest.raises(subprocess.CalledProcessError):  # noqa: PT012
         run("verify", file, "--genesis", dev.genesis)
         raise Shown
+
+
+@known("it goes by the doubts of the whole account")
+async def test_known_issue_it_bars_no_read_of_another_orders_trades(
+    dev: Dev, trader: NewTrader
+) -> None:
+    maker, taker = await trader(), await trader()
+    await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    other = await maker.create_order(MARKET, "limit", "sell", "0.5", 5000)
+    async with in_doubt(dev, maker, taker) as (fill,):
+        try:
+            trades = [it async for it in maker.fetch_order_trades(other)]
+        except hl.Unavailable as error:
+            trades, said = None, str(error)
+    if trades is None and fill in said:
+        raise Shown(said)
+    assert trades == []

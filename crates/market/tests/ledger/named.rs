@@ -241,3 +241,23 @@ fn a_sweep_that_waits_for_funds_is_cancelled_by_any_of_its_markets() {
     assert_eq!(s.outcome(sweep), Err(Reason::CancelledFirst));
     s.finish();
 }
+
+#[test]
+#[should_panic(expected = "the old quote stays")]
+fn known_issue_a_cancel_behind_an_edit_that_its_book_refuses_misses_the_old_offer() {
+    let stays_after_an_edit_to = |price| {
+        let mut s = Script::delaying((2, 2), 200);
+        let old = named(&mut s, 0, "ask", &quote());
+        s.answer(old);
+        s.rest(1, buy(5, 1));
+        let edit = replacing(old, sell(price, 10), TimeInForce::PostOnly);
+        let edit = with(&mut s, edit, Extra::Inherits(ask()));
+        s.submit(0, &edit);
+        s.run_for(50);
+        answer_to(&mut s, 0, cancel());
+        s.run_for(1_000);
+        found(&mut s).is_some()
+    };
+    assert!(!stays_after_an_edit_to(8));
+    assert!(!stays_after_an_edit_to(5), "the old quote stays");
+}
