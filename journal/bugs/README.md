@@ -22,6 +22,7 @@ Nothing that matters has been fixed.
 - [Replacing a dead member drops the auditor](dead-members-successor-drops-the-auditor.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [A dropped greeting costs a client 8 s](dropped-greeting-costs-eight-seconds.md)
+- [An edit that is sent as a cut begins loses its offer](edit-at-a-cut-loses-its-offer.md)
 - [An order for an edit's old offer keeps that edit from taking](edit-is-kept-from-taking.md)
 - [An edit is placed after its key is revoked, or its market halted](edit-is-placed-after-a-revocation.md)
 - [An edit that still waits as an outage ends loses its turn](edit-loses-its-turn-at-a-healing.md)
