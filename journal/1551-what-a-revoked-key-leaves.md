@@ -12,7 +12,7 @@ Two bugs let a key act after its revocation: [by its sequence numbers](bugs/revo
 | At a revocation, forget the numbers of all the account's stops | It needs no state, but stops the orders of a program that had no part in it. |
 | **A number bars nothing once its key is revoked** | Chosen. Until then a thief can cancel everything anyway. The key is looked up only when an order is about to be refused. |
 
-A thief's *offer* with a high number does not outlast the owner's cancel-all, as was first feared. A stop spares nothing that was escrowed at a height which it cites.
+We took a thief's *offer* with a high number to be safe, since a stop spares nothing that was escrowed at a height which it cites. That was wrong. A quiet client cites nothing newer than its last read, so a tester's offer outlasted the owner's cancel-all (`ledger8-revoked-keys-order-outlasts-cancel-all`).
 
 ## A cancel from a fast clock
 

@@ -51,6 +51,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1401 [An overload in the ledger's own rig](1401-an-overload-in-the-ledger.md)
 - 1402 [The book's last gate](1402-the-books-last-gate.md)
 - 730 [Who may end an own offer](730-who-may-end-an-own-offer.md)
+- 1510 [One line for each book](1510-one-line-for-each-book.md)
+- 1511 [A self-trade ends the newer order](1511-a-self-trade-ends-the-newer-order.md)
 
 ## Orders, edits, cancels and switches
 
@@ -91,6 +93,9 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 233 [A cold client's citation](233-a-cold-clients-citation.md)
 - 911 [A citation has a mark of its header](911-a-citation-has-a-mark.md)
 - 1040 [Checking an old citation](1040-checking-an-old-citation.md)
+- 1565 [What a try that never ran proves](1565-what-a-try-that-never-ran-proves.md)
+- 1566 [One rule for brokers that are reached by URL](1566-one-rule-for-brokers-by-url.md)
+- 1630 [No client lowers a fee unasked](1630-no-client-lowers-a-fee-unasked.md)
 
 ## Sweeps and races
 
@@ -141,6 +146,9 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 301 [An order that meets its owner's offer takes three commits](301-own-offers-in-the-mark.md)
 - 302 [A group is back in reach at its first answer](302-back-in-reach.md)
 - 346 [A fill's terms are fixed in its second commit](346-no-choice-in-the-third-commit.md) *(not kept)*
+- 1530 [A slow group is not out of reach](1530-slow-is-not-out-of-reach.md)
+- 1531 [An appeal waits for a slow partner](1531-appeals-wait-for-the-slow.md)
+- 1532 [The timeouts that call a peer or group absent, slow or late](1532-timeouts-that-blame-others.md)
 
 ## Ordering in a group
 
@@ -216,6 +224,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 425 [Packing waits for a calm time](425-packing-waits-for-calm.md)
 - 510 [Ready by denials](510-ready-by-denials.md)
 - 83 [An index for disputes](83-an-index-for-disputes.md)
+- 1591 [Who remembers what a seat kept](1591-who-remembers-what-a-seat-kept.md)
+- 1620 [A least age for history](1620-a-least-age-for-history.md)
 
 ## Members, keys and leases
 
@@ -235,6 +245,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1240 [Renouncing, changing and recovering keys](1240-changing-an-accounts-key.md) *(not kept)*
 - 1241 [What changes of keys cost, and what a tester found](1241-what-changes-of-keys-cost-and-broke.md) *(not kept)*
 - 1431 [Why changes of keys are not in format 7](1431-why-keys-are-not-in-format-7.md)
+- 1551 [What a revoked key leaves](1551-what-a-revoked-key-leaves.md)
 
 ## Privacy
 
@@ -243,6 +254,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 256 [A pass for one call, and passes that can be withdrawn](256-a-pass-for-one-call.md)
 - 580 [A current ledger for the gate](580-a-current-ledger-for-the-gate.md)
 - 722 [History that was once public](722-history-that-was-once-public.md)
+- 1590 [Past the gateway](1590-past-the-gateway.md)
+- 1592 [Tags for owners](1592-tags-for-owners.md)
 
 ## Founding, listing and operating
 
@@ -255,6 +268,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 187 [A status that tries the network](187-a-status-that-tries.md)
 - 402 [Watching a network](402-watching-a-network.md)
 - 325 [A broker with no seat](325-a-broker-with-no-seat.md)
+- 1552 [Founding three groups](1552-founding-three-groups.md)
 
 ## Upgrades
 
@@ -371,6 +385,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1480 [The scenes, on format 7](1480-the-scenes.md)
 - 1490 [Format 7 on forty machines](1490-the-release-on-forty-machines.md)
 - 1491 [The figures of format 5](1491-the-figures-of-format-5.md)
+- 1610 [Figures that left the manual](1610-figures-that-left-the-manual.md)
 
 ## Clients, and what they verify
 
@@ -390,6 +405,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 660 [Files that stand alone](660-files-that-stand-alone.md)
 - 390 [Every call, timed](390-every-call-timed.md)
 - 63 [The slowest call](63-the-slowest-call.md)
+- 1550 [One way to write an account](1550-one-way-to-write-an-account.md)
+- 1600 [Where a read names its fills in doubt](1600-where-a-read-names-its-doubts.md)
 
 ## Python and CCXT
 
@@ -422,6 +439,9 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1432 [Python's rate of iocs](1432-pythons-rate-of-iocs.md)
 - 1091 [Brokers by URL, and a key that lies elsewhere](1091-brokers-by-url.md)
 - 1092 [The client's speed in WebAssembly](1092-speed-in-webassembly.md)
+- 1580 [The page keeps one outbox](1580-the-pages-outbox.md)
+- 1581 [What a typed price is compared with](1581-what-a-price-is-compared-with.md)
+- 1582 [The last sale pays a lower fee](1582-the-last-sale-pays-less.md)
 
 ## The FIX gateway
 

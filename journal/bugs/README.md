@@ -578,6 +578,7 @@ A file may still note a small limit of its fix.
 - [A new grant revived a cancel that its revocation had barred](new-grant-revives-a-cancel.md)
 - [A new grant revived the requests that a revocation had barred](new-grant-revives-barred-request.md)
 - [A new key wrote off history that only the old one had](new-key-writes-off-the-only-history.md)
+- [New keys with no funds flush a retention](new-keys-flush-a-retention.md)
 - [A new market's name had only 3 s to be looked up](new-name-has-three-seconds.md)
 - [A new retention deleted all history](new-retention-deletes-all-history.md)
 - [With no lease, no cancel was sent to an added asset](no-cancel-in-added-asset.md)

@@ -224,3 +224,5 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 `least-age.patch` gives a retention a least age, and refuses the heaviest keys when young history crowds it. `finds/funded-flood` measures it ([1620](../1620-a-least-age-for-history.md)).
 
 `appeals-by-group-time.patch` counts the latest time of an appeal in group time, and brings it forward. One run showed no gain ([the bug](../bugs/slow-sweeps-appeal-and-collapse.md)).
+
+[finds/](finds/README.md) has the scripts with which testers showed bugs of format 8 and of release 0.7.0.
