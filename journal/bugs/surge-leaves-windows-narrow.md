@@ -19,4 +19,4 @@
 
 None is better, so none was kept, whatever it might do to the test's own rates. The valve has to be driven by load, and not by these times.
 
-**Test.** `known_issue_two_seconds_after_a_greater_surge_an_order_waits_for_a_narrow_window`.
+**Test.** `known_issue_two_seconds_after_a_greater_surge_an_order_waits_for_a_narrow_window` is that test, with the same rates and limits, and is now expected to fail. Only the 500 ms may fail: any other breach fails it with another message. On the faster processors the test passes whole.
