@@ -37,7 +37,6 @@ Nothing that matters has been fixed.
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
 - [A market's keeper sees who owns each bid](keeper-sees-who-owns-each-bid.md)
-- [An appeal that waits for a slow partner comes too late](late-appeal-holds-a-lock-past-10-s.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
 - [A seller that loses a race can prove nothing](losing-seller-has-no-proof.md)
 - [A link that loses packets is slow to get its courier](lossy-link-is-slow-to-get-its-courier.md)
@@ -75,6 +74,7 @@ Nothing that matters has been fixed.
 - [A statement verifies without its warning of fills in doubt](statement-verifies-without-its-doubt.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
 - [A stranger's cancels fill a group's disks](strangers-cancels-fill-the-disks.md)
+- [Two seconds after a surge, an order can still wait for a narrow window](surge-leaves-windows-narrow.md)
 - [A sweep passes an older offer at the same price](sweep-passes-an-older-offer-at-its-price.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [Takers are refused as a load begins, and for 5 s after a surge](takers-are-refused-around-a-surge.md)
@@ -112,6 +112,7 @@ The file says which case is left.
 - [KB43: one block's word raised a group's rules](kb43-one-block-raises-the-rules.md)
 - [Retired keys could forge a sound group's part in an appeal (KB5)](kb5-retired-keys-forge-an-appeal.md)
 - [A very large commit was never served](large-commit-is-never-served.md)
+- [An appeal that waits for a slow partner comes too late](late-appeal-holds-a-lock-past-10-s.md)
 - [A new asset failed every granted key's calls over all assets](listing-fails-a-granted-keys-calls.md)
 - [New keys with no funds flush a retention](new-keys-flush-a-retention.md)
 - [ops-absent-archive-skips-trades: an honest member denied history that it could not read](ops-absent-archive-skips-trades.md)
@@ -578,7 +579,6 @@ A file may still note a small limit of its fix.
 - [A new grant revived a cancel that its revocation had barred](new-grant-revives-a-cancel.md)
 - [A new grant revived the requests that a revocation had barred](new-grant-revives-barred-request.md)
 - [A new key wrote off history that only the old one had](new-key-writes-off-the-only-history.md)
-- [New keys with no funds flush a retention](new-keys-flush-a-retention.md)
 - [A new market's name had only 3 s to be looked up](new-name-has-three-seconds.md)
 - [A new retention deleted all history](new-retention-deletes-all-history.md)
 - [With no lease, no cancel was sent to an added asset](no-cancel-in-added-asset.md)

@@ -14,17 +14,18 @@ pub(crate) struct Pace {
     pub owes_from: Option<Millis>,
 }
 
-/// A fill's running times.
+/// A fill's times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Patience {
+    /// In group time, since funds stay locked through a stall too.
     opened_at: Millis,
-    /// When this group last took or changed a stance, or else opened it.
+    /// The running time at which this group last took or changed a stance, or else opened it.
     pub spoke_at: Millis,
 }
 
 impl Patience {
-    pub fn new(opened_at: Millis) -> Patience {
-        Patience { opened_at, spoke_at: opened_at }
+    pub fn new(opened_at: Millis, spoke_at: Millis) -> Patience {
+        Patience { opened_at, spoke_at }
     }
 
     /// If `group` is working its way toward our last word, when to look again. One that has acknowledged that word
@@ -48,7 +49,7 @@ impl Patience {
     /// that `has_pairs` takes a third with theirs, which wait first. Each trip is given twice its least time.
     pub fn left(&self, world: &impl World, has_pairs: bool) -> Millis {
         let (trips, waits) = if has_pairs { (3, 2) } else { (2, 1) };
-        let age = world.running_time().saturating_sub(self.opened_at);
+        let age = world.now().saturating_sub(self.opened_at);
         LONGEST_LOCK_MS.saturating_sub(age + trips * 2 * world.trip() + waits * press_ms(world))
     }
 }

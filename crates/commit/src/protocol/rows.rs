@@ -66,7 +66,7 @@ impl Protocol {
         windows(pledges, me).for_each(|window| *self.windows.entry(window).or_default() += 1);
         self.in_doubt.extend(fill.is_in_doubt().then_some(id));
         self.timers.insert((0, id));
-        let patience = Patience::new(fill.opened_at);
+        let patience = Patience::new(fill.opened_at, fill.opened_at);
         self.fills.insert(id, Box::new(Entry { fill, wake_at: Some(0), booking, patience }));
         Some(())
     }

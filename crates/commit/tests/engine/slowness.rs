@@ -144,6 +144,23 @@ fn a_partner_that_talks_and_stalls_holds_no_lock_for_ten_seconds() {
 }
 
 #[test]
+fn nor_does_it_if_this_group_stalls_meanwhile() {
+    let mut network = with_a_backlog(7, 100);
+    let since = network.now;
+    network.order(0, 1);
+    network.tick();
+    while network.ledgers[0].engine.open_fills() > 0 {
+        if [1_000, 2_000, 3_000].contains(&(network.now - since)) {
+            network.ledgers[0].skew += 1_500;
+        }
+        let age = network.now + network.ledgers[0].skew - since;
+        assert!(age < 10_000, "the lock has lasted {age} ms");
+        trickle(&mut network, since);
+        network.tick();
+    }
+}
+
+#[test]
 fn no_trickle_keeps_a_group_in_reach() {
     let mut network = with_a_backlog(3, 1);
     let since = network.now;
