@@ -11,10 +11,8 @@ Nothing that matters has been fixed.
 - [Another order's fill in doubt bars a read of an order's trades](another-orders-doubt-bars-an-orders-trades.md)
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
 - [The audit fails some honest histories of format 7](audit-fails-format-7-at-its-limits.md)
-- [A cancel by client id misses the order behind a refused edit](cancel-misses-the-order-behind-a-refused-edit.md)
 - [A fok that is open at the upgrade from format 6 completes with nothing](carried-fok-completes-with-nothing.md)
 - [A settled fill's certificate cannot be fetched while its other group is away](certificate-waits-for-its-other-group.md)
-- [Edits that meet their owner's offers stall a market](chained-self-trades-stall-a-market.md)
 - [A cancel fails in a cut, though its group's brokers are listed](client-strays-to-the-far-side-of-a-cut.md)
 - [A client shows its orders to brokers that it was not given](client-turns-to-unlisted-brokers.md)
 - [The client core's warnings and reasons do not reach Python or JavaScript](cores-reasons-do-not-reach-the-caller.md)
@@ -90,6 +88,7 @@ The file says which case is left.
 - [A replacement that spanned the upgrade from format 1 failed the audit for good](audit-fails-replacement-across-upgrade.md)
 - [A cancel by client id reached assets outside its market](cancel-by-client-id-reaches-other-assets.md)
 - [A cancel by client id was withheld if its market's other group was silent](cancel-is-withheld-for-a-silent-group.md)
+- [A cancel by client id misses the order behind a refused edit](cancel-misses-the-order-behind-a-refused-edit.md)
 - [A cancel of a retry's id left the order open](cancel-of-a-retrys-id.md)
 - [A liar's cancel passes a sweep that a third group opens](cancel-passes-a-third-homes-sweep.md)
 - [Pages of candles lost trades](candle-pages-lose-trades.md)
@@ -244,6 +243,7 @@ A file may still note a small limit of its fix.
 - [CCXT rounded by a delisted market's steps](ccxt-rounds-by-old-steps.md)
 - [After one error, a CCXT watch of trades failed for good](ccxt-watch-resumes-in-pruned-history.md)
 - [`watch_orders(since=…)` dropped the ends of older orders](ccxt-watch-since-drops-fills.md)
+- [Edits that meet their owner's offers stall a market](chained-self-trades-stall-a-market.md)
 - [Beside a replay, the checker said that no order reached its book](checker-blames-books-beside-a-replay.md)
 - [The checker took an action that waited for one admitted late](checker-calls-a-wait-a-late-admission.md)
 - [The checker saw a match pass a better offer](checker-flags-a-passed-offer.md)

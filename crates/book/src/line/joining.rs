@@ -32,6 +32,7 @@ impl Book {
             has_waited,
             is_yielding,
             has_yielded,
+            yields_to: None,
             touch,
         };
         line.arrivals.push_back(Arrival::Entry(new, wait));

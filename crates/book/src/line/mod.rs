@@ -47,6 +47,8 @@ struct Waiter {
     /// Whether it waits for an offer of its owner's to end, and whether it has done so (D8).
     is_yielding: bool,
     has_yielded: bool,
+    /// The wait of the last end on the other side, when it joined the line.
+    yields_to: Option<Wait>,
     /// As of the last scan.
     touch: Touch,
 }

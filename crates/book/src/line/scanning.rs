@@ -6,7 +6,7 @@ use super::{Turn, Waiter};
 use crate::order::{NEVER, Order};
 use crate::orders::place;
 use crate::taking::Running;
-use crate::{Book, Event};
+use crate::{Book, Event, Wait};
 use harbourline_types::book::{Ending, Entry, MOST_WAITING_ORDERS, Ruling, Sweeping};
 use harbourline_types::{Millis, Reason, Side};
 
@@ -36,8 +36,10 @@ impl Book {
 
     fn scan(&mut self, mut waiter: Waiter) {
         let looks = self.state.looks;
+        let last_end = self.state.line.early.last[waiter.ticket.side.opposite() as usize];
+        let last_end = *waiter.yields_to.get_or_insert(last_end);
         let mut outlook = self.outlook(&waiter);
-        if outlook.meets_own && self.yields(&mut waiter) {
+        if outlook.meets_own && self.yields(&mut waiter, last_end) {
             outlook = self.outlook(&waiter);
         }
         let (line, now) = (&mut self.state.line, self.state.now);
@@ -88,10 +90,10 @@ impl Book {
 
     /// An order whose first offer is its owner's waits, once, as long as the last end on that side does. It keeps
     /// no other order from the offers there meanwhile. So a maker can move both its quotes past its own spread (D8).
-    fn yields(&mut self, waiter: &mut Waiter) -> bool {
+    /// Ends that came after it joined the line do not count, or such waits could follow one another without end.
+    fn yields(&mut self, waiter: &mut Waiter, wait: Wait) -> bool {
         let (side, has_room) = (waiter.ticket.side, self.has_room());
         let early = &mut self.state.line.early;
-        let wait = early.last[side.opposite() as usize];
         if waiter.placed_at.is_none() || waiter.has_yielded || early.has_passed(wait) || !has_room {
             return false;
         }

@@ -74,10 +74,12 @@ impl Actions {
         self.running.push(id.into());
     }
 
-    /// Runs an action again that has been [`Stage::Waiting`] or [`Stage::Ending`].
+    /// Runs an action again that has been [`Stage::Waiting`], [`Stage::Ending`] or [`Stage::Cancelling`].
     pub fn resume(&mut self, id: &ActionId) {
         let stage = self.under_way.remove(&id.into());
-        assert!(matches!(stage, Some(Stage::Waiting | Stage::Ending)), "{id} is run again");
+        let may_go_on =
+            matches!(stage, Some(Stage::Waiting | Stage::Ending | Stage::Cancelling(_)));
+        assert!(may_go_on, "{id} is run again");
         self.running.push(id.into());
     }
 

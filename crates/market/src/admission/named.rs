@@ -39,7 +39,11 @@ impl Exchange {
         match request.actions[position].1.reduction() {
             Some((market, lots)) => self.reduce(party, (&order, market, lots), request.signer, out),
             None => self.cancel(party, &order, out),
+        }?;
+        if request.extras_of(position).same_as().is_none() {
+            self.trading.edits.follow(&(&order).into(), ((&party.order).into(), name));
         }
+        Ok(())
     }
 
     fn fits(&self, named: &NamedOrder, limit: &Limit) -> bool {

@@ -3,6 +3,7 @@
 //! An owner's promises are never more than its free balance, and no other action may spend them (O3).
 
 use crate::accounts::AccountNo;
+use crate::actions::names::Name;
 use crate::bounds::ENDS;
 use crate::tables::{Key, Lookup, Mark};
 use crate::trading::Manner;
@@ -10,7 +11,7 @@ use crate::trading::errands::EntryId;
 use harbourline_types::{Atoms, Height, Lots, MarketId, Order, Reason, Replaced};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A replacement that has yet to be placed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub struct Edit {
     pub refusal: Option<Refusal>,
     /// Its entry, once that is done and it still waits for its old order's fills.
     pub errand: Option<EntryId>,
+    /// The cancels and reductions that found it by a client id.
+    pub followers: Vec<(Key, Name)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -72,6 +75,8 @@ pub struct Edits {
     /// Each reduction's order, the commit that began it, and its id.
     reductions: BTreeSet<(Key, Height, Key)>,
     by_owner: Lookup<AccountNo, Share>,
+    /// The followers of refused replacements, until their books have done their entries.
+    pub strays: BTreeMap<Key, Name>,
 }
 
 impl Edits {
@@ -107,6 +112,10 @@ impl Edits {
 
     pub fn cancel(&mut self, id: &Key) {
         self.waiting.get_mut(id).into_iter().for_each(|edit| edit.is_cancelling = true);
+    }
+
+    pub fn follow(&mut self, id: &Key, follower: (Key, Name)) {
+        self.waiting.get_mut(id).into_iter().for_each(|edit| edit.followers.push(follower));
     }
 
     /// Notes a cancel-all, of one market or of all.

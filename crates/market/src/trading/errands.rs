@@ -167,11 +167,19 @@ impl Exchange {
             return;
         };
         let (group, owner) = (self.cx.group, *self.accounts.key(account));
+        let stray = purpose.action().and_then(|id| self.trading.edits.strays.remove(&id));
+        let bearer = stray.and_then(|name| self.live_bearer(&owner, name));
         match purpose {
             Purpose::Reduce { id, order, lots } => {
                 self.trading.edits.finish_reduction(account, (order, height, id));
                 let party = Party { order: id.id(group), owner };
-                self.answer_reduction(party, (&order.id(group), lots), has_ended, out)
+                match bearer {
+                    Some(bearer) => self.follow_id(party, bearer, Some(lots), out),
+                    None => self.answer_reduction(party, (&order.id(group), lots), has_ended, out),
+                }
+            }
+            Purpose::Cancel { id, .. } if let Some(bearer) = bearer => {
+                self.follow_id(Party { order: id.id(group), owner }, bearer, None, out)
             }
             Purpose::Replace(id) => {
                 self.finish_edit(id, out);

@@ -15,6 +15,7 @@ pub mod effects;
 pub mod errands;
 mod expiry;
 mod fills;
+mod following;
 pub mod holds;
 mod placing;
 mod races;

@@ -53,7 +53,7 @@ impl Exchange {
     }
 
     /// An order's first reduction always has room (B4).
-    fn reduce_in_book(
+    pub(super) fn reduce_in_book(
         &mut self,
         party: Party,
         (order, market, lots): (&ActionId, MarketId, Lots),

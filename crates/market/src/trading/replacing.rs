@@ -133,6 +133,7 @@ impl Exchange {
             vacated: None,
             refusal: None,
             errand: None,
+            followers: Vec::new(),
         };
         let id = Key::from(&party.order);
         self.trading.edits.put(id, edit);

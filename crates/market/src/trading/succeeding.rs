@@ -165,6 +165,7 @@ impl Exchange {
             // A post-only one that would take has left its old order as it was.
             let reason = edit.refusal.map(|it| it.reason).filter(|it| *it == Reason::WouldTake);
             self.refuse(party, reason.unwrap_or(Reason::NothingToReplace), out);
+            self.release_followers(party, &edit.followers, out);
             return self.answer_watchers(&party.order, out);
         };
         let has_all_traded = old.filled >= vacated.old.filled + vacated.old.reserved

@@ -242,22 +242,57 @@ fn a_sweep_that_waits_for_funds_is_cancelled_by_any_of_its_markets() {
     s.finish();
 }
 
+/// Sends post-only edits of a quote to these prices, each of the one before. One to 5 would take.
+fn edited_to(prices: &[Ticks]) -> Script {
+    let mut s = Script::delaying((2, 2), 200);
+    let mut last = named(&mut s, 0, "ask", &quote());
+    s.answer(last);
+    s.rest(1, buy(5, 1));
+    for price in prices {
+        let edit = replacing(last, sell(*price, 10), TimeInForce::PostOnly);
+        let edit = with(&mut s, edit, Extra::Inherits(ask()));
+        last = s.submit(0, &edit);
+        s.run_for(20);
+    }
+    s
+}
+
+const EDITS: [&[Ticks]; 5] = [&[8], &[5], &[5, 8], &[8, 5], &[8, 5, 5]];
+
+#[test]
+fn a_cancel_follows_its_client_id_past_edits_that_the_book_refuses() {
+    for (prices, count) in EDITS.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        let mut s = edited_to(prices);
+        let cancels = Vec::from_iter((0..count).map(|_| s.act(0, BASE, cancel())));
+        let mut closes = 0;
+        for id in cancels {
+            closes += usize::from(matches!(s.answer(id), Record::Closed(_)));
+            assert_eq!(s.holds(0, BASE).1, 0, "{prices:?}: the old quote stays");
+        }
+        assert_eq!(closes, 1, "{prices:?}");
+        s.finish();
+    }
+}
+
+#[test]
+fn a_reduction_follows_its_client_id_past_edits_that_the_book_refuses() {
+    for prices in EDITS {
+        let mut s = edited_to(prices);
+        let id = s.act(0, BASE, reduce(1));
+        assert!(matches!(s.answer(id), Record::Reduced(_)), "{prices:?}");
+        let sale = s.place(1, buy(100, 10), TimeInForce::Ioc);
+        assert_eq!(s.outcome(sale), Ok(1), "{prices:?}");
+        s.finish();
+    }
+}
+
 #[test]
 #[should_panic(expected = "the old quote stays")]
-fn known_issue_a_cancel_behind_an_edit_that_its_book_refuses_misses_the_old_offer() {
-    let stays_after_an_edit_to = |price| {
-        let mut s = Script::delaying((2, 2), 200);
-        let old = named(&mut s, 0, "ask", &quote());
-        s.answer(old);
-        s.rest(1, buy(5, 1));
-        let edit = replacing(old, sell(price, 10), TimeInForce::PostOnly);
-        let edit = with(&mut s, edit, Extra::Inherits(ask()));
-        s.submit(0, &edit);
-        s.run_for(50);
-        answer_to(&mut s, 0, cancel());
-        s.run_for(1_000);
-        found(&mut s).is_some()
-    };
-    assert!(!stays_after_an_edit_to(8));
-    assert!(!stays_after_an_edit_to(5), "the old quote stays");
+fn known_issue_a_cancel_by_a_refused_edits_own_id_leaves_the_old_offer() {
+    let mut s = edited_to(&[]);
+    let (old, _) = found(&mut s).unwrap();
+    let order = s.act(0, BASE, replacing(old, sell(5, 10), TimeInForce::PostOnly));
+    s.run_for(20);
+    answer_to(&mut s, 0, Action::Cancel { order });
+    assert_eq!(s.holds(0, BASE).1, 0, "the old quote stays");
 }

@@ -115,3 +115,35 @@ fn a_key_that_is_granted_and_revoked_in_a_cut_leaves_nothing_for_the_keeper() {
     });
     assert_eq!(entries.sum::<usize>(), 1);
 }
+
+/// Each edit is hindered by the one before it, and then meets its owner's offer, while new ends keep coming.
+#[test]
+fn edits_that_meet_their_owners_offers_do_not_wait_one_after_another() {
+    const DELAY: Millis = 300;
+    let mut s = Script::delaying((2, 2), DELAY);
+    s.rest(OTHER, buy(90, 1));
+    let pairs = [(); 9].map(|()| [buy(99, 1), sell(101, 1)].map(|limit| s.rest(OWNER, limit)));
+    let far = [buy(5, 1), sell(500, 1)].map(|limit| (s.rest(OWNER, limit), limit));
+    let idle = |s: &mut Script| {
+        for (order, limit) in far {
+            let group = s.payer(&limit);
+            s.act(OWNER, group, Action::Reduce { order, market: limit.market, lots: 1 });
+        }
+        s.run_for(40);
+    };
+    let mut edits = Vec::new();
+    for pair in &pairs[..8] {
+        for (old, limit) in pair.iter().zip([buy(101, 1), sell(99, 1)]) {
+            edits.push(s.order(OWNER, Order { replaces: Some(*old), ..Order::new(limit, Ioc) }));
+            idle(&mut s);
+        }
+    }
+    (0..2 * DELAY / 40 + 2).for_each(|_| idle(&mut s));
+    let is_open = |s: &Script, id: &ActionId| {
+        let mut records = s.records(id.group);
+        !records.any(|it| matches!(it, Record::Completed(done) if done.id == *id))
+    };
+    let waiting = edits.iter().filter(|id| is_open(&s, id)).count();
+    assert_eq!(waiting, 0, "edits still wait, two delays after the last arrived");
+    s.finish();
+}
