@@ -386,6 +386,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1490 [Format 7 on forty machines](1490-the-release-on-forty-machines.md)
 - 1491 [The figures of format 5](1491-the-figures-of-format-5.md)
 - 1610 [Figures that left the manual](1610-figures-that-left-the-manual.md)
+- 1501 [What format 8's first fixes cost](1501-what-format-8s-first-fixes-cost.md)
 
 ## Clients, and what they verify
 

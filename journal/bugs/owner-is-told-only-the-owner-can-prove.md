@@ -8,6 +8,8 @@
 
 **Fix.** Before it blames the key, it checks that history reaches back to the order's start, and otherwise says that this is no longer kept.
 
+The first form took a search that found nothing for a sign of pruning. So it told a stranger that whole history might be pruned, if the order was from the network's first seconds. Four older tests showed that. It now asks for the first commit.
+
 **Cost.** A few fetches, for a proof that has failed.
 
 **Test.** `test_an_owner_whose_receipt_is_pruned_is_not_sent_for_another_key`.

@@ -23,6 +23,17 @@
 
 With a load of 200, the fix had 15.6 s and 8,981 fills.
 
+Optimised builds showed no gain either. These are `timing` builds of `325c7de0` and `24c6c9fc` in turn, with three seeds, on six cores each of a host that other tenants were slowing. Both versions were far more starved than the script intends.
+
+| | Longest lock, s | Fills |
+|---|---|---|
+| 0.7.0 | 7.2, 16.4, 11.8 | 10,637; 9,012; 17,086 |
+| With the fix | 10.7, 13.8, 12.8 | 14,728; 8,615; 16,233 |
+| 0.7.0, `--control` | 9.5, 6.3, 9.6 | 14,255; 44,007; 25,319 |
+| With the fix, `--control` | **18.5**, 8.9, 8.3 | 11,045; 22,387; 54,213 |
+
+So the wait has yet to earn its place on real peers. If forty machines show no gain, it should be undone, since it also brought [a late appeal](late-appeal-holds-a-lock-past-10-s.md).
+
 **Not traced.** The likeliest cause is that a starved group takes its slow commits for stalls, and leaves them out of its clock. It then sees too short a queue, lets in too many takers, and appeals after its latest time.
 
 **Tried.** [An earlier latest time, by group time](../trials/appeals-by-group-time.patch), gave the control 12.6 s and only 18,057 fills. So either earlier appeals hurt, or these runs are mostly noise. Group time for `Links::is_behind` is untried. First repeat the four runs on quiet cores.
