@@ -15,3 +15,5 @@ To end the old offer at once, beside the edit, would save a wait. It was not bui
 **What stays.** A cancel, reduction or second edit that gives the refused edit's own id is about that order alone. It is told that this order was refused, or that there is nothing to replace, and the old offer stays. To close another order than the one that was signed would need a new rule in the audit, and was not tried. `known_issue_a_cancel_by_a_refused_edits_own_id_leaves_the_old_offer` shows it.
 
 **Tests.** `a_cancel_follows_its_client_id_past_edits_that_the_book_refuses` and `a_reduction_follows_its_client_id_past_edits_that_the_book_refuses`, in `market`.
+
+A cancel that only waits for its order may now run again. So `only_an_action_that_has_changed_nothing_runs_again` uses a stop in its place.

@@ -284,7 +284,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "is run again")]
     fn only_an_action_that_has_changed_nothing_runs_again() {
-        in_stage(Stage::Cancelling(ID)).resume(&ID);
+        in_stage(Stage::Stopping).resume(&ID);
     }
 
     #[test]
