@@ -8,7 +8,7 @@
 
 **Fix.** Before it blames the key, it checks that history reaches back to the order's start, and otherwise says that this is no longer kept.
 
-The first form took a search that found nothing for a sign of pruning. So it told a stranger that whole history might be pruned, if the order was from the network's first seconds. Four older tests showed that. It now asks for the first commit.
+The first form took a search that found nothing for a sign of pruning. So it told a stranger that whole history might be pruned, if the order was from the network's first seconds. Four older tests showed that. It now asks for the first commit, and only for a reader that has a key. Format 1's first commit seems to have no public record, so on such a network another trader's key can still be told that history may be pruned.
 
 **Cost.** A few fetches, for a proof that has failed.
 
