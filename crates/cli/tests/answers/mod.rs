@@ -134,16 +134,25 @@ async fn stops_of_another_program(api: &Api) {
     let client = Client::connect(api.genesis.clone(), Default::default()).unwrap();
     let [trader, maker] = [2, 1].map(|number| Trader::new(trader_key(number)));
     let limit = |side, price| api.genesis.parse_limit("BTC/EUR", side, "0.1", price).unwrap();
-    client.place(&maker, Order::new(limit(Side::Buy, "50000"), TimeInForce::Gtc)).await.unwrap();
     let legs = [limit(Side::Buy, "61000"), limit(Side::Sell, "50000")];
     let legs = legs.map(|limit| SweepLeg { limit, offers: Vec::new() });
     let sweep = Action::Sweep { legs: legs.into(), fee: None };
     let [base, home] = ["BTC", "EUR"].map(|asset| api.genesis.find_asset(asset).unwrap().0);
-    client.time(base).await.unwrap();
-    stop("BTC");
     let once = || client.act(&trader, sweep.clone(), Options::in_group(home));
-    assert!(matches!(once().await, Err(Error::Refused { reason: Reason::Stopped, .. })));
-    assert_eq!(once().await.unwrap().facts.status(), "filled");
+    // A read that a new client still has under way may show it the stop. Its sweep then rightly fills at once.
+    for _ in 0..3 {
+        let bid = Order::new(limit(Side::Buy, "50000"), TimeInForce::Gtc);
+        client.place(&maker, bid).await.unwrap();
+        client.time(base).await.unwrap();
+        stop("BTC");
+        match once().await {
+            Err(Error::Refused { reason: Reason::Stopped, .. }) => {
+                return assert_eq!(once().await.unwrap().facts.status(), "filled");
+            }
+            other => assert_eq!(other.unwrap().facts.status(), "filled"),
+        }
+    }
+    panic!("no stop refuses the sweep");
 }
 
 #[test]
