@@ -40,6 +40,11 @@ impl Inbox {
         !self.ahead.is_empty()
     }
 
+    /// A mark takes a parcel's number, so that reports show when it has come.
+    pub fn pass_mark(&mut self) {
+        self.next += 1;
+    }
+
     pub fn take_piece(
         &mut self,
         (number, layout, index): (u64, Layout, u8),

@@ -17,6 +17,8 @@ pub struct Sent {
 pub struct Parcel {
     pub bytes: Bytes,
     pub sent: Option<Sent>,
+    /// The pieces that had come when it was last lacking, and how often it has been with just those.
+    held: u128,
     pub times_lacked: u8,
 }
 
@@ -29,8 +31,14 @@ pub struct Outbox {
     bytes: usize,
     /// The parcels that are to go again, each with a bit for each piece that is not to. Some piece has none.
     again: BTreeMap<u64, u128>,
-    /// The newest datagram at the last lacks. Lacks with no newer one say nothing new.
-    lacked_at: u64,
+    /// The last lacks' newest datagram, and whether they had waited for all before it. The same again say nothing new.
+    lacked_at: (u64, bool),
+    /// The stream has been given all before this that is not reported.
+    streamed: u64,
+    /// The number that the last mark took.
+    pub mark: u64,
+    /// The bytes of all the parcels that have been reported.
+    pub delivered: u64,
 }
 
 impl Outbox {
@@ -59,24 +67,64 @@ impl Outbox {
         self.parcels.iter().rposition(|it| it.sent.is_some()).map(|at| self.first + at as u64)
     }
 
-    /// Whether [`Outbox::next`] has something, with any room.
-    pub fn has_more(&self) -> bool {
-        let is_near = self.bytes + MAX_PARCEL <= MAX_BYTES_AHEAD
-            && (self.parcels.len() as u64) < MAX_PARCELS_AHEAD;
-        !self.again.is_empty() || is_near && !self.uncut.is_empty()
+    fn may_cut(&self) -> bool {
+        !self.uncut.is_empty()
+            && self.bytes + MAX_PARCEL <= MAX_BYTES_AHEAD
+            && (self.parcels.len() as u64) < MAX_PARCELS_AHEAD
     }
 
-    /// The parcel to send next, and the pieces of it that are not needed. A new one fits in `room`.
-    pub fn next(&mut self, room: usize) -> Option<(u64, u128)> {
-        self.has_more().then(|| {
-            self.again.pop_first().unwrap_or_else(|| {
-                let length = self.uncut.len().min(MAX_PARCEL).min(room);
-                let bytes = self.uncut.split_to(length).freeze();
-                self.parcels.push_back(Parcel { bytes, sent: None, times_lacked: 0 });
-                self.bytes += length;
-                (self.end() - 1, 0)
-            })
+    /// A small parcel would be half parity, so one that the window has no room for leaves bit by bit.
+    fn cut(&mut self) {
+        let length = self.uncut.len().min(MAX_PARCEL);
+        let bytes = self.uncut.split_to(length).freeze();
+        self.again.insert(self.end(), 0);
+        self.parcels.push_back(Parcel { bytes, sent: None, held: 0, times_lacked: 0 });
+        self.bytes += length;
+    }
+
+    /// Whether [`Outbox::next`] has something.
+    pub fn has_more(&self) -> bool {
+        !self.again.is_empty() || self.may_cut()
+    }
+
+    /// The parcel to send next as datagrams, and the pieces of it that are not needed.
+    pub fn next(&mut self) -> Option<(u64, u128)> {
+        if self.again.is_empty() && self.may_cut() {
+            self.cut();
+        }
+        self.again.pop_first()
+    }
+
+    pub fn has_for_stream(&self) -> bool {
+        self.streamed < self.end() || self.may_cut()
+    }
+
+    /// Whether the stream has had every parcel that has been cut.
+    pub fn is_all_streamed(&self) -> bool {
+        self.streamed == self.end()
+    }
+
+    /// The oldest parcel that is not reported, and that the stream has not had.
+    pub fn next_for_stream(&mut self) -> Option<u64> {
+        self.has_for_stream().then(|| {
+            if self.streamed == self.end() {
+                self.cut();
+            }
+            self.streamed += 1;
+            self.streamed - 1
         })
+    }
+
+    /// Forgets the parcels, which the stream must have had, and gives the bytes after them.
+    pub fn finish(&mut self) -> BytesMut {
+        let (end, delivered) = (self.end(), self.delivered);
+        let empty = Outbox { first: end, streamed: end, delivered, ..Outbox::default() };
+        std::mem::replace(self, empty).uncut
+    }
+
+    /// A mark takes a parcel's number. The outbox must be empty.
+    pub fn pass_mark(&mut self) {
+        (self.mark, self.first, self.streamed) = (self.first, self.first + 1, self.first + 1);
     }
 
     /// Keeps for later those pieces of a parcel that are not in `done`.
@@ -88,8 +136,10 @@ impl Outbox {
     pub fn confirm(&mut self, next: u64) -> Result<bool, Broken> {
         ensure(next <= self.end(), "it reports a parcel that was never sent")?;
         let count = next.saturating_sub(self.first);
-        self.bytes -= self.parcels.drain(..count as usize).map(|it| it.bytes.len()).sum::<usize>();
+        let bytes: usize = self.parcels.drain(..count as usize).map(|it| it.bytes.len()).sum();
+        (self.bytes, self.delivered) = (self.bytes - bytes, self.delivered + bytes as u64);
         self.first += count;
+        self.streamed = self.streamed.max(self.first);
         while self.again.first_entry().filter(|it| *it.key() < next).map(|it| it.remove()).is_some()
         {
         }
@@ -100,18 +150,23 @@ impl Outbox {
         Ok(count > 0)
     }
 
-    /// Marks what is lacking to go again, but for what went after the datagram `newest`. Gives the
-    /// most times that any of it has been lacking.
-    pub fn take_lacks(&mut self, lacks: &[Lack], newest: u64) -> u8 {
+    /// Marks to go again what is lacking, if it left by the time `by` and the datagram `newest.0`. Gives
+    /// when the last of that left, and the most times that any of it has been lacking.
+    pub fn take_lacks(
+        &mut self,
+        lacks: &[Lack],
+        newest: (u64, bool),
+        by: Instant,
+    ) -> Option<(Instant, u8)> {
         if newest <= self.lacked_at {
-            return 0;
+            return None;
         }
         self.lacked_at = newest;
-        let (mut from, mut most) = (self.first, 0);
+        let (mut from, mut lost) = (self.first, None);
         for Lack { parcels, held } in lacks {
             for number in parcels.start.max(from)..parcels.end.min(self.end()) {
-                let Some(Sent { layout, .. }) =
-                    self.get(number).sent.filter(|it| it.last <= newest)
+                let Some(Sent { layout, at, .. }) =
+                    self.get(number).sent.filter(|it| it.last <= newest.0 && it.at <= by)
                 else {
                     continue;
                 };
@@ -120,13 +175,16 @@ impl Outbox {
                 let done =
                     if *held == 0 || held & originals == originals { 0 } else { held | !originals };
                 if self.again.insert(number, done).is_none() {
-                    self.get(number).times_lacked += 1;
-                    most = most.max(self.get(number).times_lacked);
+                    let parcel = self.get(number);
+                    let is_stuck = std::mem::replace(&mut parcel.held, *held) == *held;
+                    parcel.times_lacked = if is_stuck { parcel.times_lacked + 1 } else { 1 };
+                    let (left, most) = lost.unwrap_or((at, 0));
+                    lost = Some((left.max(at), most.max(parcel.times_lacked)));
                 }
             }
             from = from.max(parcels.end);
         }
-        most
+        lost
     }
 
     /// Marks every parcel to go again, as if it had never gone.

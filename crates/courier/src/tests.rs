@@ -1,8 +1,11 @@
 //! Two ends on a made-up clock, with a line between them that loses, delays and queues.
 
 mod changes;
+mod choosing;
 
 use super::*;
+use crate::stream::REPORT_EVERY;
+use crate::wire::Streamed;
 use proptest::prelude::*;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -27,13 +30,24 @@ struct Line {
     /// What the route adds to each way, and the most that is added at random to a datagram.
     detour: Duration,
     jitter: Duration,
+    /// The share of TCP's packets that are lost, and what the route adds to each way for datagrams alone.
+    tcp_loss: f64,
+    udp_detour: Duration,
 }
 
 struct End {
     courier: Courier,
     said: Vec<u8>,
     heard: BytesMut,
+    /// What is coming to it by the stream. An empty piece is a mark.
     stream: VecDeque<(Instant, Vec<u8>)>,
+    /// Its own stream's figures, and when that will have sent what it has been given.
+    tcp: Tcp,
+    packets_a_trip: f64,
+    free_at: Instant,
+    /// When each packet leaves, its size, and whether it is lost at first.
+    leaving: VecDeque<(Instant, u64, bool)>,
+    looked_at: Instant,
     /// The end of each write that has not come through, with its time.
     writes: VecDeque<(usize, Instant)>,
     streamed: usize,
@@ -42,6 +56,8 @@ struct End {
 struct World {
     ends: [End; 2],
     line: Line,
+    /// Whether the ends send datagrams whatever TCP does.
+    insists: bool,
     now: Instant,
     random: ChaCha8Rng,
     flying: BTreeMap<(Instant, u64), (usize, Vec<u8>)>,
@@ -54,28 +70,89 @@ struct World {
 
 impl World {
     fn new(seed: u64, line: Line) -> World {
-        let now = Instant::now();
+        World::started(seed, line, true)
+    }
+
+    fn started(seed: u64, line: Line, insists: bool) -> World {
+        let (now, tcp) = (Instant::now(), Tcp { round_trip: 2 * ONE_WAY, ..Tcp::default() });
         let ends = [0, 1].map(|me| {
-            let mut courier = Courier::new([&SECRETS[me], &SECRETS[1 - me]], 2 * ONE_WAY, now);
+            let mut courier = Courier::new(SECRETS.each_ref(), me == 0, tcp, now);
             courier.set_size(1448);
-            let (said, heard, stream, writes, streamed) = Default::default();
-            End { courier, said, heard, stream, writes, streamed }
+            let (said, heard, stream, leaving, writes, streamed) = Default::default();
+            End {
+                courier,
+                said,
+                heard,
+                stream,
+                tcp,
+                packets_a_trip: 300.0,
+                free_at: now,
+                leaving,
+                looked_at: now,
+                writes,
+                streamed,
+            }
         });
         let (flying, datagrams, dropped, waits) = Default::default();
-        let random = ChaCha8Rng::seed_from_u64(seed);
+        let (random, free_at) = (ChaCha8Rng::seed_from_u64(seed), now);
         let mut world =
-            World { ends, line, now, random, flying, free_at: now, datagrams, dropped, waits };
+            World { ends, line, insists, now, random, flying, free_at, datagrams, dropped, waits };
+        (0..2).for_each(|me| world.look(me));
         world.run(500);
+        world.ends.iter_mut().for_each(|end| end.streamed = 0);
         world
     }
 
+    fn look(&mut self, me: usize) {
+        let End { courier, tcp, looked_at, leaving, .. } = &mut self.ends[me];
+        while let Some((_, size, is_lost)) = leaving.pop_front_if(|it| it.0 <= self.now) {
+            (tcp.sent, tcp.lost) = (tcp.sent + size, tcp.lost + u64::from(is_lost));
+        }
+        (tcp.round_trip, *looked_at) = (2 * (ONE_WAY + self.line.detour), self.now);
+        if self.insists {
+            courier.insist(self.now)
+        } else {
+            courier.look(*tcp, self.now)
+        }
+        self.mark(me);
+    }
+
+    fn mark(&mut self, me: usize) {
+        if self.ends[me].courier.mark(self.now).is_some() {
+            self.stream(me, &[]);
+        }
+    }
+
     fn write(&mut self, from: usize, length: usize) {
+        if self.now >= self.ends[from].looked_at + 40 * MS {
+            self.look(from);
+        }
+        let mut bytes = vec![0; length];
+        self.random.fill_bytes(&mut bytes);
         let End { courier, said, writes, .. } = &mut self.ends[from];
-        let start = said.len();
-        said.resize(start + length, 0);
-        self.random.fill_bytes(&mut said[start..]);
-        courier.push(&said[start..]);
+        said.extend_from_slice(&bytes);
         writes.push_back((said.len(), self.now));
+        if courier.is_marked() { courier.push(&bytes) } else { self.stream(from, &bytes) }
+    }
+
+    /// With losses TCP keeps to a window as Reno does, and with none it takes no time.
+    fn stream(&mut self, from: usize, bytes: &[u8]) {
+        let (Line { tcp_loss, detour, .. }, end) = (self.line, &mut self.ends[from]);
+        let size = if tcp_loss > 0.0 { 1448 } else { self.random.random_range(1..20_000) };
+        let mut pieces = Vec::new();
+        for piece in bytes.chunks(size).chain(bytes.is_empty().then_some(bytes)) {
+            end.free_at = end.free_at.max(self.now);
+            let is_lost = tcp_loss > 0.0 && self.random.random_bool(tcp_loss);
+            if tcp_loss > 0.0 {
+                let window = end.packets_a_trip;
+                end.free_at += end.tcp.round_trip.div_f64(window);
+                end.packets_a_trip =
+                    if is_lost { 0.7 * window } else { window + 0.53 / window }.max(2.0);
+            }
+            end.leaving.push_back((end.free_at, piece.len() as u64, is_lost));
+            pieces.push((end.free_at + ONE_WAY + detour, piece.to_vec()));
+        }
+        self.ends[1 - from].stream.extend(pieces);
     }
 
     fn launch(&mut self, from: usize, datagram: &[u8]) {
@@ -101,7 +178,10 @@ impl World {
         }
         for copy in 0..=u64::from(self.random.random_bool(copies)) {
             let extra = self.random.random_range(0..30) * u32::from(self.random.random_bool(late));
-            let turn = (leaves + ONE_WAY + detour + extra * MS, 2 * self.datagrams + copy);
+            let turn = (
+                leaves + ONE_WAY + detour + self.line.udp_detour + extra * MS,
+                2 * self.datagrams + copy,
+            );
             self.flying.insert(turn, (1 - from, datagram.to_vec()));
         }
     }
@@ -121,33 +201,42 @@ impl World {
 
     /// It asks the courier only when that has said that it should.
     fn send(&mut self, me: usize) {
-        let (now, end, mut out) = (self.now, &mut self.ends[me], Vec::new());
-        if end.courier.next_wake().is_some_and(|wake| wake <= now) {
-            end.courier.expire(now);
+        let (now, mut out) = (self.now, Vec::new());
+        if self.ends[me].courier.next_wake().is_some_and(|wake| wake <= now) {
+            self.ends[me].courier.expire(now);
+            self.look(me);
         }
-        if !end.courier.has_output(now) {
-            return;
+        self.mark(me);
+        if self.ends[me].courier.has_datagram(now) || !self.ends[me].writes.is_empty() {
+            while let Some(size) = self.ends[me].courier.next_datagrams(now, &mut out) {
+                assert!(size <= 1448 && out.len() % size == 0);
+                out.chunks(size).for_each(|datagram| self.launch(me, datagram));
+            }
         }
-        while let Some(size) = self.ends[me].courier.next_datagrams(now, &mut out) {
-            assert!(size <= 1448 && out.len() % size == 0);
-            out.chunks(size).for_each(|datagram| self.launch(me, datagram));
+        assert!(!self.ends[me].courier.has_datagram(now));
+        while self.ends[me].courier.has_for_stream() && self.ends[me].free_at <= now + 100 * MS {
+            let mut bytes = BytesMut::new();
+            self.ends[me].courier.for_stream(&mut bytes);
+            self.ends[me].streamed += bytes.len();
+            assert!(!bytes.is_empty());
+            self.stream(me, &bytes);
         }
-        let bytes = self.ends[me].courier.for_stream(usize::MAX);
-        self.ends[me].streamed += bytes.len();
-        let pieces = bytes.chunks(self.random.random_range(1..20_000));
-        let arrives = now + ONE_WAY + self.line.detour;
-        self.ends[1 - me].stream.extend(pieces.map(|it| (arrives, it.to_vec())));
-        assert!(!self.ends[me].courier.has_output(now));
     }
 
     fn read_stream(&mut self, me: usize) {
-        let End { courier, heard, stream, .. } = &mut self.ends[me];
+        let (End { courier, heard, stream, .. }, mut carried) = (&mut self.ends[me], 0);
         while let Some((_, bytes)) =
             stream.pop_front_if(|it| it.0 <= self.now && !self.line.is_stalled)
         {
-            courier.take_streamed(&bytes, self.now, heard).unwrap();
+            carried += bytes.len() as u64;
+            match courier.hears_mark() {
+                _ if bytes.is_empty() => courier.take_mark(self.now).unwrap(),
+                true => courier.take_streamed(&bytes, self.now, heard).unwrap(),
+                false => heard.extend_from_slice(&bytes),
+            }
         }
         let heard = heard.len();
+        self.ends[1 - me].tcp.carried += carried;
         while let Some((_, at)) = self.ends[1 - me].writes.pop_front_if(|it| it.0 <= heard) {
             self.waits.push(self.now - at);
         }
@@ -189,7 +278,7 @@ fn a_clean_line_has_no_parity_or_waiting_and_hardly_a_report_of_its_own() {
     world.write(0, 200_000);
     world.assert_all_came_within(40);
     world.run(500);
-    assert!(world.ends.iter().all(|end| end.streamed == 0 && end.courier.next_wake().is_none()));
+    assert!(world.ends.iter().all(|end| end.streamed == 0 && end.courier.deadline().is_none()));
     assert!(world.ends.iter().all(|end| end.courier.backlog() == 0 && end.courier.resent == 0));
 }
 
@@ -250,7 +339,7 @@ fn in_a_cut_the_stream_is_tried_and_after_it_datagrams_do_not_wait_for_that() {
 
 #[test]
 fn a_sender_fills_a_narrow_line_and_yields_to_it() {
-    for (queue, most_dropped) in [(80, 0.02), (20, 0.08)] {
+    for (queue, least, most_dropped) in [(80, 8e6, 0.03), (20, 7e6, 0.08)] {
         let narrows = Some((1e6, queue * MS));
         let mut world = World::new(6, Line { narrows, ..Line::default() });
         world.write(0, 16 << 20);
@@ -259,7 +348,10 @@ fn a_sender_fills_a_narrow_line_and_yields_to_it() {
         let before = counts(&world);
         world.run(10_000);
         let [heard, sent, dropped] = [0, 1, 2].map(|at| (counts(&world)[at] - before[at]) as f64);
-        assert!(heard > 7e6 && dropped / sent < most_dropped, "{queue}: {heard} {dropped} {sent}");
+        assert!(
+            heard > least && dropped / sent < most_dropped,
+            "{queue}: {heard} {dropped} {sent}"
+        );
         assert_eq!(world.ends[0].streamed, 0);
     }
 }
@@ -273,15 +365,15 @@ fn a_window_that_is_full_of_what_the_stream_has_reported_opens_again() {
     let (mut next, End { courier, heard, .. }) = (Vec::new(), &mut world.ends[0]);
     wire::put(&Streamed::Next(courier.outbox.newest_sent().unwrap() + 1), &mut next);
     courier.take_streamed(&next, world.now, heard).unwrap();
-    assert!(courier.outbox.oldest().is_none() && !courier.has_output(world.now));
+    assert!(courier.outbox.oldest().is_none() && !courier.has_datagram(world.now));
     world.run(500);
     assert!(world.ends[0].streamed > 100_000);
 }
 
 #[test]
 fn a_line_that_loses_a_third_is_left_to_the_stream() {
-    let mut world = World::new(7, Line::default());
-    world.line.loss = 0.33;
+    let mut world = choosing::on_datagrams(7, 60_000);
+    world.line = Line { loss: 0.33, ..Line::default() };
     world.trade(100, 60_000);
     let before = world.datagrams;
     world.trade(500, 60_000);
@@ -310,18 +402,18 @@ fn lines() -> impl Strategy<Value = Line> {
     let rarely = || proptest::bool::weighted(0.2);
     let narrows = proptest::option::weighted(0.2, (1e5..1e7, (1..200u32).prop_map(|it| it * MS)));
     let largest = proptest::option::weighted(0.1, 100..1448usize);
-    ([share(), share(), share()], [rarely(), rarely()], rarely(), largest, narrows).prop_map(
-        |([loss, copies, late], blocked, is_stalled, largest, narrows)| Line {
+    ([share(), share(), share(), share()], [rarely(), rarely()], rarely(), largest, narrows)
+        .prop_map(|([loss, copies, late, tcp_loss], blocked, is_stalled, largest, narrows)| Line {
             loss,
             copies,
             late,
+            tcp_loss: tcp_loss / 10.0,
             blocked,
             is_stalled,
             largest,
             narrows,
             ..Line::default()
-        },
-    )
+        })
 }
 
 /// What the holder of the other end's secret may say. Small numbers are the likeliest to be believed.
@@ -357,16 +449,19 @@ proptest! {
     #[test]
     fn whatever_the_line_does_every_byte_comes_once_and_in_order(
         seed: u64,
-        spells in proptest::collection::vec((lines(), 1..30usize, prop_oneof![1..300usize, 1..150_000usize], 600..=1448usize), 1..6),
+        insists: bool,
+        spells in proptest::collection::vec((lines(), 0..12_000u32, 1..30usize, prop_oneof![1..300usize, 1..150_000usize], 600..=1448usize), 1..6),
     ) {
-        let mut world = World::new(seed, Line::default());
-        for (line, rounds, most, size) in spells {
+        let mut world = World::started(seed, Line::default(), insists);
+        for (line, pause, rounds, most, size) in spells {
+            world.run(if insists { 0 } else { pause });
             world.line = line;
             world.ends.iter_mut().for_each(|end| end.courier.set_size(size));
             world.trade(rounds, most);
         }
         world.line.is_stalled = false;
         world.line.narrows = None;
+        world.line.tcp_loss = 0.0;
         for _ in 0..100 {
             world.run(if world.ends.iter().all(|end| end.writes.is_empty()) { 0 } else { 1000 });
         }
@@ -375,17 +470,22 @@ proptest! {
 
     #[test]
     fn nothing_that_the_other_end_says_makes_this_one_panic(
-        said in proptest::collection::vec((headers(), proptest::collection::vec(0..4u8, 0..6), any::<Vec<u8>>()), 1..200),
+        said in proptest::collection::vec((headers(), proptest::collection::vec(0..5u8, 0..6), any::<Vec<u8>>()), 1..200),
     ) {
         let (mut now, mut out, mut heard) = (Instant::now(), Vec::new(), BytesMut::new());
-        let mut courier = Courier::new([&SECRETS[0], &SECRETS[1]], 2 * ONE_WAY, now);
+        let mut courier = Courier::new(SECRETS.each_ref(), true, Tcp::default(), now);
         let mut liar = Encrypter::new(&SECRETS[1]);
         for ((header, size), streamed, noise) in said {
             now += 20 * MS;
+            courier.insist(now);
+            courier.mark(now);
+            let _ = courier.take_mark(now);
             courier.push(&noise.repeat(40));
             courier.expire(now);
             while courier.next_datagrams(now, &mut out).is_some() {}
-            courier.for_stream(usize::MAX);
+            while courier.has_for_stream() {
+                courier.for_stream(&mut BytesMut::new());
+            }
             liar.put(&mut out, |out| {
                 wire::put(&header, out);
                 out.resize(out.len() + size, 7);
@@ -418,13 +518,6 @@ fn parity_is_used_only_as_often_as_bytes_pay_for_it_and_the_originals_still_serv
         }
     }
     assert!((32..260).contains(&restored) && out == vec![7; 600_000], "{restored}");
-}
-
-#[test]
-fn the_stream_is_kept_alive() {
-    let mut world = World::new(10, Line::default());
-    world.trade(1600, 10);
-    assert!(world.ends.iter().all(|end| (1..10).contains(&end.streamed)));
 }
 
 #[test]

@@ -2,9 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::time::Duration;
 
+/// Stands in place of a frame's length. No frame is this long.
+pub const MARK: [u8; 4] = [0xff, 0xff, 0xff, 0xfe];
 /// The most bytes in a parcel. With its headers and usual parity, one system call sends it.
 pub const MAX_PARCEL: usize = 56_000;
+/// The most bytes in a piece. With larger ones, parity would be whole copies.
+pub const MAX_PIECE: usize = MAX_PARCEL / 7;
 /// The most that a sender has out, from the first parcel that is not reported whole.
 pub const MAX_BYTES_AHEAD: usize = 8 << 20;
 pub const MAX_PARCELS_AHEAD: u64 = 8192;
@@ -34,6 +39,12 @@ pub struct Report {
     pub held_us: u32,
 }
 
+impl Report {
+    pub fn held(&self) -> Duration {
+        Duration::from_micros(self.held_us.into())
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Piece { parcel: u64, layout: Layout, index: u8 },
@@ -58,8 +69,15 @@ pub struct Lack {
 /// A message on the stream. A parcel's bytes follow it.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Streamed {
-    Parcel { parcel: u64, length: u16 },
+    Parcel {
+        parcel: u64,
+        length: u16,
+    },
     Next(u64),
+    /// Whether the sender needs the other end to be marked too.
+    Wary(bool),
+    /// Plain frames follow.
+    End,
 }
 
 /// The other end has said what no honest one says, so the link must close.

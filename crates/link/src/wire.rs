@@ -9,8 +9,8 @@ use harbourline_types::{NetworkId, version::WIRE};
 use rustls::CommonState;
 
 const NOTICE: &[u8] = b"harbourline/notice";
-/// Ends the name of the same wire, between peers that can send datagrams. Those of format 6 cannot.
-const COURIERS: &[u8] = b"+courier";
+/// Ends the name of the same wire, between peers that can send datagrams. With older formats a link is plain TCP.
+const COURIERS: &[u8] = b"+courier2";
 
 /// What a finished handshake has led to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

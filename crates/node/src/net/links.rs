@@ -344,10 +344,10 @@ impl Network {
         let waiting = link.waiting.replace(Vec::new()).unwrap_or_default();
         replaced.iter().for_each(|id| drop(self.connections.remove(id)));
         self.set_role(new.id, Role::Peer(peer));
+        self.consider_courier(new.id);
         self.writer(new.id).into_iter().for_each(|stream| stream.push_raw(&waiting));
         tracing::debug!(%peer, "link up");
         self.events.push(Event::LinkUp(peer));
-        self.consider_courier(new.id);
     }
 
     pub(super) fn link_broke(&mut self, peer: PeerId, id: Id, why: &dyn Display) {

@@ -1,16 +1,13 @@
-//! Hands a link that loses packets to a courier, which sends datagrams. On one that loses none, TCP is as
-//! quick and takes less processor time (journal 1080).
-//!
-//! Either end may begin, by sending [`MARK`] in place of a frame, and the other then does the same.
-//! After its mark an end's frames go through its courier, and its TLS stream carries what that gives it.
+//! Gives a link a courier, its UDP socket and its timer. The courier chooses between TCP and datagrams, and
+//! while it is idle the link's frames do not pass through it.
 
 use super::tcp;
 use super::udp::Udp;
 use super::{Connection, Id, Network, Role, Stream, Timer};
 use crate::admin::{Counters, LinkStatus, Transport};
 use bytes::BytesMut;
-use harbourline_courier::Courier;
-use harbourline_link::{frame, rustls, wire};
+use harbourline_courier::{Courier, MARK, Tcp};
+use harbourline_link::{rustls, wire};
 use harbourline_types::PeerId;
 
 use mio::{Interest, Token};
@@ -18,14 +15,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
-/// No frame is this long.
-pub const MARK: [u8; frame::PREFIX] = [0xff, 0xff, 0xff, 0xfe];
 /// Added to a connection's token, it makes that of its UDP socket.
 pub const UDP: usize = 1 << (usize::BITS - 2);
 /// With a shorter round trip, TCP makes light of a few losses.
 const NEAR: Duration = Duration::from_millis(5);
 const NEAR_LOSSES: u64 = 8;
-/// How often a link with no courier is looked at, while it is used. A look is a system call, so a near
+/// How often TCP's figures are looked at, while a link is used. A look is a system call, so a near
 /// link that has lost nothing gets fewer.
 const LOOK_EVERY: Duration = Duration::from_millis(40);
 const LOOK_NEAR_EVERY: Duration = Duration::from_millis(400);
@@ -33,6 +28,10 @@ const LOOK_NEAR_EVERY: Duration = Duration::from_millis(400);
 const WHILE_BLOCKED: Duration = Duration::from_millis(10);
 /// How long a link goes without a UDP socket that could not be opened, or was flooded.
 const REOPEN_AFTER: Duration = Duration::from_secs(60);
+/// A socket that is not needed is closed, but the other end cannot have one opened more often than this.
+const OPEN_EVERY: Duration = Duration::from_secs(1);
+/// What the kernel takes of a courier's bytes beyond TCP's window. They would hold up all that follows them.
+const UNSENT: u32 = 32 << 10;
 const SECRET_LABEL: &[u8] = b"EXPORTER-harbourline-courier";
 
 /// What a connection has more, once it has a courier.
@@ -42,8 +41,8 @@ pub struct Lossy {
     pub udp: Option<Udp>,
     /// When a socket may next be opened.
     open_at: Instant,
-    /// Whether the other end's mark has come. Its datagrams wait in the socket until then.
-    pub is_marked: bool,
+    /// Whether the kernel has been told to keep to [`UNSENT`].
+    is_sparing: bool,
     /// Datagrams that wait for room in the socket, and the size of each.
     unsent: Vec<u8>,
     size: usize,
@@ -52,22 +51,18 @@ pub struct Lossy {
 }
 
 impl Lossy {
-    fn new(tls: &rustls::Connection, round_trip: Duration, now: Instant) -> io::Result<Lossy> {
+    fn new(tls: &rustls::Connection, tcp: Tcp, now: Instant) -> io::Result<Lossy> {
         let secret = |context: &[u8]| {
             tls.export_keying_material([0; 32], SECRET_LABEL, Some(context))
                 .map_err(io::Error::other)
         };
-        let mut secrets = [&secret(b"dialler")?, &secret(b"listener")?];
-        if let rustls::Connection::Server(_) = tls {
-            secrets.reverse();
-        }
-
-        let courier = Courier::new(secrets, round_trip, now);
+        let secrets = [&secret(b"dialler")?, &secret(b"listener")?];
+        let courier = Courier::new(secrets, matches!(tls, rustls::Connection::Client(_)), tcp, now);
         Ok(Lossy {
             courier,
             udp: None,
             open_at: now,
-            is_marked: false,
+            is_sparing: false,
             unsent: Vec::new(),
             size: 0,
             wake: None,
@@ -75,7 +70,7 @@ impl Lossy {
     }
 
     pub fn is_readable(&self) -> bool {
-        self.is_marked && self.udp.as_ref().is_some_and(|udp| udp.is_readable)
+        self.udp.as_ref().is_some_and(|udp| udp.is_readable)
     }
 
     /// Reads datagrams, appends what is now in order to `incoming`, and returns how much it read.
@@ -85,7 +80,7 @@ impl Lossy {
         incoming: &mut BytesMut,
         counters: &mut Counters,
     ) -> io::Result<usize> {
-        let Lossy { courier, udp: Some(udp), is_marked: true, .. } = self else { return Ok(0) };
+        let Lossy { courier, udp: Some(udp), .. } = self else { return Ok(0) };
         let length = udp.receive(scratch, counters, |datagram, arrived| {
             courier.take_datagram(datagram, arrived, incoming).map_err(io::Error::other)
         })?;
@@ -101,7 +96,7 @@ impl Lossy {
 
     /// Sends datagrams until there are no more, or the socket is full.
     pub fn flush(&mut self, counters: &mut Counters) {
-        loop {
+        while !self.courier.is_idle() {
             if let Some(udp) = &mut self.udp {
                 self.unsent.drain(..udp.send(&self.unsent, self.size, counters));
                 if udp.is_blocked {
@@ -116,34 +111,75 @@ impl Lossy {
     }
 }
 
+impl Stream {
+    fn set_sparing(&mut self, is_sparing: bool) {
+        if let Some(lossy) = self.lossy.as_mut().filter(|it| it.is_sparing != is_sparing) {
+            lossy.is_sparing = is_sparing;
+            // Zero stands for the host's own limit. A kernel that refuses only makes a change of way slower.
+            let socket = socket2::SockRef::from(&self.socket.tcp);
+            drop(socket.set_tcp_notsent_lowat(if is_sparing { UNSENT } else { 0 }));
+        }
+    }
+}
+
 impl Network {
-    /// Gives a link a courier if TCP has lost packets on it.
+    /// Shows a link's courier how TCP is doing, if that is due. A far link has one from the start, since
+    /// megabytes may be waiting for it, and a near one once it has lost many packets.
     pub(super) fn consider_courier(&mut self, id: Id) {
         let Some(open) = self.connections.get_mut(&id) else { return };
         let Stream { lossy, tls, socket, .. } = &open.stream;
-        if lossy.is_some() || open.deadline > self.now || !wire::has_couriers(tls) {
+        if open.deadline > self.now || !wire::has_couriers(tls) {
             return;
         }
-        let Ok(tcp::Info { figures, least_trip, .. }) = tcp::info(&socket.tcp) else { return };
-        let has_lost = figures.lost > if least_trip < NEAR { NEAR_LOSSES } else { 0 };
-        // A packet that was sent again for nothing counts as lost until the other end says so.
-        let is_sure = std::mem::replace(&mut open.has_lost, has_lost) && has_lost;
-        let gap = if least_trip < NEAR && figures.lost == 0 { LOOK_NEAR_EVERY } else { LOOK_EVERY };
-        open.deadline = self.now + gap + figures.round_trip * u32::from(has_lost);
-        if is_sure || self.settings.wants_couriers {
-            self.begin_courier(id).unwrap_or_else(|error| self.close(id, &error));
+        open.deadline = self.now + LOOK_EVERY;
+        let Ok(info) = tcp::info(&socket.tcp) else { return };
+        let is_calm = lossy.is_none() && info.least_trip < NEAR && info.tcp.lost <= NEAR_LOSSES;
+        if !is_calm || self.settings.wants_couriers {
+            self.show_courier(id, Some(info)).unwrap_or_else(|error| self.close(id, &error));
+        } else if info.tcp.lost == 0 {
+            open.deadline = self.now + LOOK_NEAR_EVERY;
         }
     }
 
-    fn begin_courier(&mut self, id: Id) -> io::Result<()> {
-        let stream = self.connections.get_mut(&id).map(|open| &mut open.stream);
-        let Some(stream) = stream.filter(|it| it.lossy.is_none()) else { return Ok(()) };
-        let round_trip = tcp::info(&stream.socket.tcp).map_or(NEAR, |it| it.least_trip);
-        let lossy = Lossy::new(&stream.tls, round_trip, self.now)?;
-        stream.push_raw(&MARK);
-        stream.lossy = Some(Box::new(lossy));
-        self.wake_courier(id);
+    /// Makes the courier if need be, lets it choose, and gives it what its choice takes.
+    fn show_courier(&mut self, id: Id, info: Option<tcp::Info>) -> io::Result<()> {
+        let (now, Some(Connection { stream, .. })) = (self.now, self.connections.get_mut(&id))
+        else {
+            return Ok(());
+        };
+        let Lossy { courier, .. } = match &mut stream.lossy {
+            Some(lossy) => lossy.as_mut(),
+            none => {
+                let tcp = info.as_ref().map(|info| info.tcp).unwrap_or_default();
+                none.insert(Box::new(Lossy::new(&stream.tls, tcp, now)?))
+            }
+        };
+        if self.settings.wants_couriers {
+            courier.insist(now);
+        } else if let Some(info) = &info {
+            courier.look(info.tcp, now);
+        }
+        // TCP finds out how large a packet may be, and a datagram's headers are smaller than its own.
+        info.inspect(|info| courier.set_size(info.segment));
+        self.tend_courier(id);
         Ok(())
+    }
+
+    /// Opens or closes a courier's socket, by whether it is idle.
+    fn fit_socket(&mut self, id: Id) {
+        let lossy = self.connections.get(&id).and_then(|open| open.stream.lossy.as_ref());
+        let Some(Lossy { courier, udp, open_at, .. }) = lossy.map(Box::as_ref) else { return };
+        let (udp, wait) = match (courier.is_idle(), udp) {
+            (true, Some(_)) => (None, OPEN_EVERY),
+            (false, None) if *open_at <= self.now => {
+                let warn = |error: &_| tracing::warn!(%error, "a link has no UDP socket");
+                (self.open_udp(id).inspect_err(warn).ok(), REOPEN_AFTER)
+            }
+            _ => return,
+        };
+        if let Some(lossy) = self.connections.get_mut(&id).and_then(|it| it.stream.lossy.as_mut()) {
+            (lossy.udp, lossy.open_at, lossy.unsent) = (udp, self.now + wait, Vec::new());
+        }
     }
 
     fn open_udp(&self, id: Id) -> io::Result<Udp> {
@@ -164,10 +200,9 @@ impl Network {
                 matches!(role, Role::Peer(_))
                     && stream.incoming.starts_with(&MARK)
                     && wire::has_couriers(&stream.tls)
-                    && !stream.lossy.as_ref().is_some_and(|lossy| lossy.is_marked)
             });
         if is_next {
-            let taken = self.begin_courier(id).and_then(|()| {
+            let taken = self.show_courier(id, None).and_then(|()| {
                 self.connections.get_mut(&id).map_or(Ok(()), |open| open.stream.pass_mark())
             });
             taken.unwrap_or_else(|error| self.close(id, &error));
@@ -177,11 +212,9 @@ impl Network {
 
     pub(super) fn note_udp_ready(&mut self, id: Id, event: &mio::event::Event) {
         let Some(Connection { stream, unread, .. }) = self.connections.get_mut(&id) else { return };
-        let Some(Lossy { udp: Some(udp), is_marked, .. }) = stream.lossy.as_deref_mut() else {
-            return;
-        };
+        let Some(Lossy { udp: Some(udp), .. }) = stream.lossy.as_deref_mut() else { return };
         udp.is_readable |= event.is_readable() || event.is_error();
-        if udp.is_readable && *is_marked && !std::mem::replace(unread, true) {
+        if udp.is_readable && !std::mem::replace(unread, true) {
             self.unread.push_back(id);
         }
         if event.is_writable() && std::mem::take(&mut udp.is_blocked) {
@@ -191,44 +224,54 @@ impl Network {
 
     /// Runs a courier's timers.
     pub(super) fn wake_courier(&mut self, id: Id) {
-        let (now, lossy) =
-            (self.now, self.connections.get(&id).and_then(|it| it.stream.lossy.as_ref()));
-        let opened =
-            lossy.filter(|it| it.udp.is_none() && it.open_at <= now).map(|_| self.open_udp(id));
-        let Some(stream) = self.writer(id) else { return };
+        let Some(Connection { stream, .. }) = self.connections.get_mut(&id) else { return };
         let Some(lossy) = &mut stream.lossy else { return };
-        if let Some(udp) = opened {
-            lossy.udp =
-                udp.inspect_err(|error| tracing::warn!(%error, "a link has no UDP socket")).ok();
-            lossy.open_at = now + REOPEN_AFTER;
-        }
         lossy.wake = None;
-        lossy.courier.expire(now);
-        // TCP finds out how large a packet may be, and a datagram's headers are smaller than its own.
-        if !lossy.courier.sends_datagrams()
-            && let Ok(info) = tcp::info(&stream.socket.tcp)
-        {
-            lossy.courier.set_size(info.segment);
-        }
+        lossy.courier.expire(self.now);
+        // An end that cannot see TCP's figures sees no losses.
+        let info = tcp::info(&stream.socket.tcp).unwrap_or_default();
+        self.show_courier(id, Some(info)).unwrap_or_else(|error| self.close(id, &error));
     }
 
-    /// After a read: has the courier send what is due, or wait for it.
+    /// After a read or a look: has the courier send what is due, or wait for it.
     pub(super) fn tend_courier(&mut self, id: Id) {
-        let lossy = self.connections.get(&id).and_then(|open| open.stream.lossy.as_ref());
-        match lossy.map(|lossy| lossy.courier.has_output(Instant::now())) {
-            Some(true) => _ = self.writer(id),
-            Some(false) => self.time_courier(id),
-            None => {}
+        let Some(Connection { stream, .. }) = self.connections.get_mut(&id) else { return };
+        let Some(Lossy { courier, .. }) = stream.lossy.as_deref_mut() else { return };
+        let mark = courier.mark(self.now);
+        if courier.is_idle() {
+            return self.time_courier(id);
+        }
+        let has_output =
+            courier.has_datagram(Instant::now()) || courier.has_for_stream() && !stream.blocked;
+        mark.inspect(|mark| stream.push_plain(mark));
+        self.time_courier(id);
+        if has_output || mark.is_some() {
+            self.writer(id);
         }
     }
 
-    /// Moves a courier's timer to its next wake.
+    /// Fits a courier's sockets to how it stands, and moves its timer to its next wake.
     pub(super) fn time_courier(&mut self, id: Id) {
+        let Some(Connection { stream, .. }) = self.connections.get_mut(&id) else { return };
+        let Some(Lossy { courier, udp, .. }) = stream.lossy.as_deref() else { return };
+        let is_unfit = courier.is_idle() == udp.is_some();
+        stream.set_sparing(courier.is_marked());
+        if is_unfit {
+            self.fit_socket(id);
+        }
         let lossy = self.connections.get_mut(&id).and_then(|open| open.stream.lossy.as_mut());
         let Some(lossy) = lossy else { return };
         let is_blocked = lossy.udp.as_ref().is_some_and(|udp| udp.is_blocked);
-        let soonest = is_blocked.then(|| self.now + WHILE_BLOCKED);
-        let wake = lossy.courier.next_wake().map(|wake| soonest.map_or(wake, |it| it.max(wake)));
+        // What is due already is done by the next flush, and must not keep this turn's timers running.
+        let soonest = self.now + if is_blocked { WHILE_BLOCKED } else { Duration::from_nanos(1) };
+        let open_at = (lossy.udp.is_none() && !lossy.courier.is_idle()).then_some(lossy.open_at);
+        let wake = lossy
+            .courier
+            .next_wake()
+            .into_iter()
+            .chain(open_at)
+            .min()
+            .map(|wake| wake.max(soonest));
         if let Some(old) = std::mem::replace(&mut lossy.wake, wake) {
             self.timers.remove(&(old, Timer::Courier(id)));
         }
@@ -240,8 +283,10 @@ impl Network {
         self.flush(Duration::MAX);
         for id in Vec::from_iter(self.connections.keys().copied()) {
             let now = self.now;
-            if let Some(lossy) = self.writer(id).and_then(|stream| stream.lossy.as_mut()) {
-                lossy.courier.use_stream(now, now);
+            if let Some(stream) = self.writer(id).filter(|stream| stream.lossy.is_some()) {
+                stream.set_sparing(false);
+                stream.blocked = false;
+                stream.lossy.iter_mut().for_each(|lossy| lossy.courier.give_up(now));
             }
         }
         self.flush(Duration::MAX);

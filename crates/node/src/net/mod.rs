@@ -74,13 +74,11 @@ struct Connection {
     role: Role,
     source: IpAddr,
     /// When it is closed, unless it is a peer's by then. A session's moves on as it speaks.
-    /// A peer's is when it may next be given a courier.
+    /// A peer's is when TCP's figures are next looked at.
     deadline: Instant,
     /// Whether it is in [`Network::unread`] or [`Network::unwritten`].
     unread: bool,
     unwritten: bool,
-    /// Whether TCP seemed to have lost a packet, at the last look.
-    has_lost: bool,
     /// Whether its end is waiting behind what it sent.
     ending: bool,
 }
@@ -238,9 +236,8 @@ impl Network {
         let (id, deadline) = (self.last_id, self.now + time);
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut stream.socket.tcp, Token(id as usize), interest)?;
-        let (unread, unwritten, has_lost, ending) = Default::default();
-        let connection =
-            Connection { stream, role, source, deadline, unread, unwritten, has_lost, ending };
+        let (unread, unwritten, ending) = Default::default();
+        let connection = Connection { stream, role, source, deadline, unread, unwritten, ending };
         self.connections.insert(id, connection);
         self.timers.insert((deadline, Timer::Deadline(id)));
         Ok(id)

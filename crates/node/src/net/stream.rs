@@ -1,9 +1,10 @@
 //! One non-blocking TLS connection that carries frames, by itself or through a courier.
 
-use super::lossy::{Lossy, MARK};
+use super::lossy::Lossy;
 use super::socket::Socket;
 use crate::admin::Counters;
 use bytes::{Buf, BytesMut};
+use harbourline_courier::MARK;
 use harbourline_link::{frame, rustls};
 use mio::net::TcpStream;
 use std::io::{self, BufRead, ErrorKind, Write};
@@ -89,9 +90,14 @@ impl Stream {
 
     /// Queues bytes that are already framed.
     pub fn push_raw(&mut self, bytes: &[u8]) {
-        if let Some(lossy) = &mut self.lossy {
+        if let Some(lossy) = self.lossy.as_mut().filter(|lossy| lossy.courier.is_marked()) {
             return lossy.courier.push(bytes);
         }
+        self.push_plain(bytes);
+    }
+
+    /// Queues bytes that no courier is to see.
+    pub fn push_plain(&mut self, bytes: &[u8]) {
         self.outgoing.extend_from_slice(bytes);
         self.allocated = self.allocated.max(self.outgoing.capacity());
     }
@@ -110,10 +116,11 @@ impl Stream {
     /// Drops the mark that `incoming` begins with. What follows it is for the courier.
     pub fn pass_mark(&mut self) -> io::Result<()> {
         let (rest, Some(lossy)) = (self.incoming.split(), &mut self.lossy) else { return Ok(()) };
-        lossy.is_marked = true;
-        let taken =
-            lossy.courier.take_streamed(&rest[MARK.len()..], Instant::now(), &mut self.incoming);
-        taken.map_err(io::Error::other)
+        let (courier, now) = (&mut lossy.courier, Instant::now());
+        courier.take_mark(now).map_err(io::Error::other)?;
+        courier
+            .take_streamed(&rest[MARK.len()..], now, &mut self.incoming)
+            .map_err(io::Error::other)
     }
 
     /// Reads each socket once, through `scratch`, and returns how much it read. The end is an error.
@@ -151,7 +158,7 @@ impl Stream {
             let mut reader = self.tls.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let taken = plain.len();
-                match self.lossy.as_mut().filter(|lossy| lossy.is_marked) {
+                match self.lossy.as_mut().filter(|lossy| lossy.courier.hears_mark()) {
                     Some(lossy) => lossy
                         .courier
                         .take_streamed(plain, Instant::now(), &mut self.incoming)
@@ -172,7 +179,7 @@ impl Stream {
         while !self.blocked {
             if !self.tls.wants_write() {
                 if let Some(lossy) = self.lossy.as_mut().filter(|_| self.outgoing.is_empty()) {
-                    self.outgoing.extend_from_slice(&lossy.courier.for_stream(WRITE));
+                    lossy.courier.for_stream(&mut self.outgoing);
                 }
                 if self.outgoing.is_empty() {
                     release(&mut self.outgoing, self.keeps);

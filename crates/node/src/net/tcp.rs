@@ -1,6 +1,6 @@
 //! Sets TCP up for members, who send each other a burst in every round and wait for its last byte (journal 354).
 
-use harbourline_courier::Figures;
+use harbourline_courier::{Figures, Tcp};
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 use std::io;
@@ -34,8 +34,10 @@ pub fn dial(address: SocketAddr) -> io::Result<mio::net::TcpStream> {
 const HEADERS: usize = 48;
 
 /// What the kernel knows of a connection.
+#[derive(Default)]
 pub struct Info {
     pub figures: Figures,
+    pub tcp: Tcp,
     pub least_trip: Duration,
     /// The most bytes in a packet, after its headers.
     pub segment: usize,
@@ -69,7 +71,11 @@ pub fn info(socket: &mio::net::TcpStream) -> io::Result<Info> {
     } else {
         segment.max((info.tcpi_pmtu as usize).saturating_sub(HEADERS))
     };
-    Ok(Info { figures, least_trip: micros(info.tcpi_min_rtt.min(info.tcpi_rtt)), segment })
+    let Figures { round_trip, lost, .. } = figures;
+    // A dialler's first packet is acknowledged as a byte.
+    let sent = info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans) + 1;
+    let tcp = Tcp { round_trip, sent, carried: info.tcpi_bytes_acked, lost };
+    Ok(Info { figures, tcp, least_trip: micros(info.tcpi_min_rtt.min(info.tcpi_rtt)), segment })
 }
 
 #[cfg(test)]

@@ -89,7 +89,7 @@ fn lose_packets_to(socket: &impl std::os::fd::AsFd) {
 }
 
 #[test]
-fn a_link_that_loses_packets_changes_to_datagrams_and_loses_no_frame() {
+fn a_link_that_loses_packets_changes_to_datagrams_and_back_and_loses_no_frame() {
     let (mut a, mut b) = linked();
     let mut sent = 0u32;
     let mut send_until = |a: &mut Host, b: &mut Host, done: &dyn Fn(&Host) -> bool| {
@@ -108,19 +108,41 @@ fn a_link_that_loses_packets_changes_to_datagrams_and_loses_no_frame() {
     send_until(&mut a, &mut b, &|a| {
         a.sends_by(Transport::Udp) && a.net.paths()[&PeerId(1)].packets_lost > 40
     });
+    // Now only datagrams are lost.
+    socket2::SockRef::from(&b.stream().socket.tcp).detach_filter().unwrap();
+    send_until(&mut a, &mut b, &|a| a.sends_by(Transport::Tcp));
 
     until(&mut [&mut a, &mut b], |hosts| hosts[1].heard.len() >= sent as usize);
     assert!(b.heard.drain(..).eq((0..sent).map(|it| Frame(0, it.to_be_bytes().into()))));
 }
 
 #[test]
-fn one_end_begins_in_the_midst_of_frames_and_the_other_follows() {
+fn one_end_begins_and_ends_in_the_midst_of_frames_and_the_other_follows() {
     let (mut a, mut b) = linked();
-    exchange(&mut a, &mut b, |host| {
-        host.net.settings.wants_couriers = true;
-        host.net.connections.values_mut().for_each(|open| open.deadline = host.net.now);
-    });
-    until(&mut [&mut a, &mut b], |hosts| hosts.iter().all(|it| it.sends_by(Transport::Udp)));
+    let is_idle = |host: &Host| {
+        let lossy = host.net.connections.values().flat_map(|open| &open.stream.lossy);
+        lossy.map(|it| it.courier.is_idle() && it.udp.is_none()).eq([true])
+    };
+    // Shows a courier a time by which it has forgotten its losses.
+    let calm = |host: &mut Host| {
+        host.net.settings.wants_couriers = false;
+        let (later, id) =
+            (host.net.now + 100 * PATIENCE, *host.net.connections.keys().next().unwrap());
+        let courier = &mut host.net.writer(id).unwrap().lossy.as_mut().unwrap().courier;
+        courier.give_up(later);
+        courier.look(Default::default(), later);
+    };
+    for _ in 0..2 {
+        exchange(&mut a, &mut b, |host| {
+            host.net.settings.wants_couriers = true;
+            host.net.connections.values_mut().for_each(|open| open.deadline = host.net.now);
+        });
+        until(&mut [&mut a, &mut b], |hosts| hosts[0].sends_by(Transport::Udp));
+        assert!(b.stream().lossy.as_ref().unwrap().courier.is_marked());
+        calm(&mut b);
+        exchange(&mut a, &mut b, calm);
+        until(&mut [&mut a, &mut b], |hosts| hosts.iter().all(|it| is_idle(it)));
+    }
     exchange(&mut a, &mut b, |_| ());
 }
 
@@ -144,12 +166,13 @@ fn a_link_works_when_no_file_is_left_for_its_udp_socket() {
 }
 
 #[test]
-fn a_peer_of_format_6_is_sent_no_mark_whichever_dials() {
+fn a_peer_of_format_7_is_sent_no_mark_whichever_dials() {
     WANTS_COURIERS.set(true);
     for old_dials in [false, true] {
         let (mut a, mut old) = pair();
-        Arc::make_mut(&mut old.net.server).alpn_protocols.remove(0);
-        Arc::make_mut(&mut old.net.dialler).alpn_protocols.remove(0);
+        // Its own couriers' name is one character shorter.
+        Arc::make_mut(&mut old.net.server).alpn_protocols[0].pop();
+        Arc::make_mut(&mut old.net.dialler).alpn_protocols[0].pop();
         if old_dials {
             old.send(0, b"first")
         } else {
@@ -202,6 +225,6 @@ fn forgeries_from_the_other_ends_address_close_the_udp_socket_and_not_the_link()
 #[test]
 fn a_second_mark_closes_the_link() {
     let (mut a, mut b) = on_datagrams();
-    a.net.writer(a.net.last_id).unwrap().push_raw(&crate::net::lossy::MARK);
+    a.net.writer(a.net.last_id).unwrap().push_raw(&harbourline_courier::MARK);
     until(&mut [&mut a, &mut b], |hosts| hosts[1].heard.contains(&Down(0)));
 }

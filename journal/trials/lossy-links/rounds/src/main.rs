@@ -66,7 +66,7 @@ fn pair(kind: &str) -> [Box<dyn End>; 2] {
     match kind.split_once('-') {
         Some(("tcp", how)) => tcp::pair(how),
         Some(("quic", control)) => quic::pair(control),
-        _ => courier::pair(),
+        _ => courier::pair(kind == "datagrams"),
     }
 }
 
