@@ -1,9 +1,13 @@
-# A spare that is many seconds behind is called ready
+# A spare that is many seconds behind was called ready
 
-**Open.** A tester found it on real peers, with `group7-spare-far-behind-is-called-ready`.
+**Fixed.** A tester found it on real peers, with `group7-spare-far-behind-is-called-ready`.
 
 **How it showed.** A busy group at three sites had a line of 20 Mbit/s to its spare. `status` showed 4/4, and stopping one member then stopped the group for 17 s.
 
-**Cause.** The spare counts as caught up within `SPARE_LAG`, 256 rounds. That is under a second in one room, but 12 s or more between sites. The lag also counts the blocks that it holds, and not what it has run. Both should be bounded by time. That was not tried.
+**Cause.** The spare counted as caught up within 256 rounds. That is under a second in one room, but 12 s or more between sites. Any member's lag also counted only the blocks that it held, and not what it had run. And a spare on a thin line sees no lag at all, since it learns of later rounds only from the answers that are late.
 
-**Test.** `known_issue_a_spare_that_is_many_seconds_behind_is_called_ready`, in `replica`.
+**Fix.** [Entry 1761](../1761-behind-by-time.md). A member that is over 2 s behind, by any of four measures, is not ready, and `status` says why. If its group is working without it, it turns inputs away too.
+
+**Cost.** `status` can show 3/4 for a few seconds after a burst. A spare whose line or processor is too slow for the load still falls behind. That is then the group's one fault, and is shown.
+
+**Tests.** `a_spare_that_is_many_seconds_behind_is_not_called_ready`, which was an expected failure, and `a_member_is_ready_only_while_it_is_within_seconds_of_its_group`, in `replica`.

@@ -189,6 +189,15 @@ impl Certifier {
         }
     }
 
+    /// The height up to which `seat` need send no certificate. Those that wait for their commits count.
+    pub fn given_by(&self, seat: usize) -> Height {
+        let has = |height: &Height| {
+            self.offered[seat].contains_key(height)
+                || self.index(*height).is_some_and(|at| self.open[at].quorum().is_some())
+        };
+        (self.certified + 1..).take_while(has).last().unwrap_or(self.certified)
+    }
+
     /// Tries the certificates that others have sent. Those for later heights are kept only if there
     /// is `more_to_execute`. A member that rests checks them together.
     pub fn try_offered(&mut self, cx: &mut Context, order: &Order, more_to_execute: bool) {

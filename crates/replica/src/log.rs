@@ -50,9 +50,12 @@ impl Log {
         &self.base
     }
 
-    /// Indexes an entry that is on disk already.
+    /// Indexes an entry that is on disk already. A small one may be noted after later ones.
     pub fn note(&mut self, logged: Logged, place: Place, bytes: usize) {
-        self.index.push_back((logged, place, self.bytes));
+        let later = self.index.iter().rev().take_while(|(_, other, _)| *other > place).count();
+        let at = self.index.len() - later;
+        let before = self.index.get(at).map_or(self.bytes, |(.., before)| *before);
+        self.index.insert(at, (logged, place, before));
         self.bytes += bytes as u64;
     }
 

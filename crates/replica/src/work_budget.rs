@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use harbourline_flow::RateLimiter;
-use harbourline_types::{Height, Micros};
+use harbourline_types::{Height, Micros, SEATS};
 
 use crate::block::{Entry, EpochRound};
 use crate::order::Round;
@@ -79,7 +79,8 @@ pub struct Supplied {
     run: u64,
     /// When its fresh starts so far will be paid off.
     starts_paid_at: Micros,
-    block: EpochRound,
+    /// By author, since the log has only each author's blocks in order.
+    block: [EpochRound; SEATS],
     certificate: Height,
     chunk: Option<(u64, u32)>,
     pub repeats: WorkBudget,
@@ -100,8 +101,9 @@ impl Supplied {
         let before = (self.block, self.certificate);
         let is_repeat = |bytes: &&Bytes| match Entry::parse(bytes) {
             Some((Entry::Block(signed), _)) => {
-                self.block = self.block.max(signed.head.at());
-                signed.head.at() < before.0
+                let author = signed.head.author.index();
+                self.block[author] = self.block[author].max(signed.head.at());
+                signed.head.at() < before.0[author]
             }
             Some((Entry::Certificate(height, _), _)) => {
                 self.certificate = self.certificate.max(height);

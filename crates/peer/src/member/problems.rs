@@ -44,7 +44,15 @@ impl Member {
         let slow = (sync >= SLOW && !self.disk.is_stuck(now))
             .then(|| format!("its disk takes {} ms to sync", sync / 1000));
         let history = self.history_problem(cx).filter(|_| self.replica.is_caught_up());
-        phase_problem(cx, replica).into_iter().chain(slow).chain(present).chain(history).collect()
+        let behind = (self.replica.is_caught_up() && !self.replica.keeps_up(now)).then(|| {
+            format!(
+                "it is {} s or more behind its group, and could not stand in for another member; if that \
+                 lasts, check its processor and its line",
+                self.replica.behind(now) / 1_000_000
+            )
+        });
+        let phase = phase_problem(cx, replica).or(behind);
+        phase.into_iter().chain(slow).chain(present).chain(history).collect()
     }
 
     fn history_problem(&self, cx: &Context) -> Option<String> {

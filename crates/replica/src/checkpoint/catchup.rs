@@ -18,35 +18,65 @@ const OFFER_WAIT: Micros = 300_000;
 
 /// A whole checkpoint from the others.
 pub struct Fetched {
-    pub offer: Offer,
+    offer: Offer,
+    committee: Arc<Committee>,
+    chunks: Vec<Bytes>,
+    /// False if the member had passed it by the time that it was decoded.
+    has_jumped: bool,
+}
+
+/// The result of decoding one.
+pub struct Restored<M>(Box<Fetched>, Result<M, DecodeError>);
+
+/// Where a member is to go on from.
+pub struct Jump<M> {
+    pub machine: M,
+    pub position: Position,
     pub committee: Arc<Committee>,
 }
 
-/// The result of decoding one, with its chunks.
-pub struct Restored<M>(Box<Fetched>, Vec<Bytes>, Result<M, DecodeError>);
-
 /// How far this member has come with a checkpoint from the others.
 #[derive(Default)]
-pub enum Catchup<M> {
+pub enum Catchup {
     #[default]
     Idle,
     /// One member has offered it, at this time.
     Offered(usize, Micros),
     Fetching(Box<Transfer>),
     Restoring,
-    Saving(Box<Fetched>, M),
+    /// The member goes on from it, but signs no block until it is on disk, since votes depend on it (G3).
+    Unsaved(Box<Fetched>),
+    Saving(Box<Fetched>),
 }
 
-impl<M: Machine> Catchup<M> {
+impl Catchup {
     pub fn is_under_way(&self) -> bool {
         !matches!(self, Catchup::Idle | Catchup::Offered(..))
     }
 
-    /// Whether it is under way and needs no further offers.
+    /// Whether the member needs neither offers nor blocks for now.
     pub fn is_busy(&self) -> bool {
         match self {
             Catchup::Fetching(transfer) => transfer.has_sources(),
-            _ => self.is_under_way(),
+            _ => self.is_restoring(),
+        }
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        matches!(self, Catchup::Restoring)
+    }
+
+    /// Whether the member's state is ahead of all that its disk leads to.
+    pub fn is_ahead_of_disk(&self) -> bool {
+        matches!(self, Catchup::Unsaved(_) | Catchup::Saving(_))
+    }
+
+    /// The member's own checkpoints up to this number are of no use to it.
+    pub fn covers(&self) -> u64 {
+        match self {
+            Catchup::Idle | Catchup::Offered(..) => 0,
+            Catchup::Fetching(_) | Catchup::Restoring => u64::MAX,
+            Catchup::Unsaved(fetched) | Catchup::Saving(fetched) => fetched.offer.manifest.number(),
         }
     }
 
@@ -137,7 +167,7 @@ impl<M: Machine> Catchup<M> {
 
     /// Asks for chunks, and decodes them once it has all, unless the member at `position` is past them,
     /// or has since heard of a handover that spoils them.
-    pub fn advance(
+    pub fn advance<M: Machine>(
         &mut self,
         cx: &mut Context,
         (position, checkpoints): (&Position, &Checkpoints),
@@ -153,9 +183,9 @@ impl<M: Machine> Catchup<M> {
             let (offer, committee) = (transfer.offer.clone(), transfer.committee.clone());
             let origin = origin.clone();
             *self = Catchup::Restoring;
-            cx.run_job(move || {
+            cx.execute(move || {
                 let machine = M::restore(&origin, &chunks);
-                Restored(Box::new(Fetched { offer, committee }), chunks, machine)
+                Restored(Box::new(Fetched { offer, committee, chunks, has_jumped: false }), machine)
             });
         } else {
             let checkpoint = transfer.number();
@@ -169,34 +199,45 @@ impl<M: Machine> Catchup<M> {
         }
     }
 
-    pub fn on_restored(
+    /// Gives the state to go on from, unless the member at `own` has passed it.
+    pub fn on_restored<M>(
         &mut self,
         cx: &mut Context,
-        order: &mut Order,
-        checkpoints: &mut Checkpoints,
-        Restored(fetched, chunks, machine): Restored<M>,
-    ) {
-        match machine {
-            _ if !checkpoints.offers.is_trusted(&cx.mates, &fetched.offer) => *self = Catchup::Idle,
-            Ok(machine) => {
-                order.find_own_block_in(cx, &fetched.offer.manifest.position, &fetched.committee);
-                checkpoints.save_fetched(cx, &fetched.offer, chunks);
-                *self = Catchup::Saving(fetched, machine);
-            }
-            Err(error) => cx.halt(format!("a certified checkpoint is unreadable: {error}")),
+        (own, checkpoints): (&Position, &Checkpoints),
+        Restored(mut fetched, machine): Restored<M>,
+    ) -> Option<Jump<M>> {
+        if !checkpoints.offers.is_trusted(&cx.mates, &fetched.offer) {
+            *self = Catchup::Idle;
+            return None;
         }
+        let halt = |error| cx.halt(format!("a certified checkpoint is unreadable: {error}"));
+        let (machine, committee) = (machine.map_err(halt).ok()?, fetched.committee.clone());
+        let position = fetched.offer.manifest.position.clone();
+        fetched.has_jumped = position.is_beyond(own);
+        let jump = fetched.has_jumped.then_some(Jump { machine, position, committee });
+        *self = Catchup::Unsaved(fetched);
+        jump
     }
 
-    /// The fetched checkpoint and its state, if that is the one which has reached the disk.
-    pub fn take_saved(&mut self, number: u64) -> Option<(Fetched, M)> {
+    /// Writes it to disk. The member must have read all of its log, since this takes that log's place (K2).
+    pub fn save(&mut self, cx: &mut Context, order: &mut Order, checkpoints: &mut Checkpoints) {
+        *self = match std::mem::take(self) {
+            Catchup::Unsaved(mut fetched) => {
+                order.find_own_block_in(cx, &fetched.offer.manifest.position, &fetched.committee);
+                checkpoints.save_fetched(cx, &fetched.offer, std::mem::take(&mut fetched.chunks));
+                Catchup::Saving(fetched)
+            }
+            other => other,
+        };
+    }
+
+    /// The checkpoint `number` has reached the disk.
+    pub fn on_saved(&mut self, cx: &mut Context, checkpoints: &mut Checkpoints, number: u64) {
         match std::mem::take(self) {
-            Catchup::Saving(fetched, machine) if fetched.offer.manifest.number() == number => {
-                Some((*fetched, machine))
+            Catchup::Saving(fetched) if fetched.offer.manifest.number() == number => {
+                checkpoints.fetched(cx, fetched.offer, fetched.has_jumped)
             }
-            other => {
-                *self = other;
-                None
-            }
+            other => *self = other,
         }
     }
 }

@@ -21,7 +21,7 @@ use crate::log::Logged;
 use crate::message::Body;
 use crate::order::{Commit, Order, Position};
 
-pub use catchup::{Catchup, Restored};
+pub use catchup::{Catchup, Jump, Restored};
 pub use manifest::{CheckpointVote, Offer};
 pub use transfer::CHUNK_WINDOW;
 
@@ -30,12 +30,18 @@ pub use transfer::CHUNK_WINDOW;
 const BYTES_PER_PAUSE: u64 = 50;
 /// It pauses up to this much longer while the member works off a burst.
 const PAUSE_WHEN_BEHIND: Micros = 100_000;
-/// A step of encoding is about this fraction of the least log between checkpoints.
+/// A step of encoding is about this fraction of the least log between checkpoints, or the second
+/// while a member waits for it. There are then no pauses.
 const STEPS: u64 = 32;
+const HURRIED_STEPS: u64 = 4;
 /// An action in a batch is short, but takes as long to replay as about so many bytes of other log.
 const BYTES_PER_ACTION: u64 = 128;
-/// The least time between checkpoints that are asked for early, since a liar can feign the need.
-const EARLY_GAP: Micros = 300_000_000;
+/// The least time between checkpoints that are hurried for one member, since a liar can feign the need.
+const EARLY_GAP: Micros = 60_000_000;
+/// How long an older checkpoint is kept from that member: until the group has begun the new one, which
+/// it may be unable to do without it, and in all.
+const BEGINS_WITHIN: Micros = 1_000_000;
+const SAVED_WITHIN: Micros = 4_000_000;
 
 /// How often the wait for a draft's votes is doubled.
 const MAX_UNSAVED: u32 = 4;
@@ -75,8 +81,8 @@ pub struct Checkpoints {
     unsaved: u32,
     /// The size of the last checkpoint.
     state_bytes: u64,
-    /// After which checkpoint this member last asked for the next one early, and when.
-    early: Option<(u64, Micros)>,
+    /// For each member, the last checkpoint that was hurried for it, and when.
+    hurried: [Option<(u64, Micros)>; SEATS],
 }
 
 fn total_size(chunks: &[Bytes]) -> u64 {
@@ -139,7 +145,7 @@ impl Checkpoints {
     /// One follows each handover, so that nobody need catch up on the word of retired keys (T7).
     pub fn is_wanted(&self, cx: &Context, position: &Position) -> bool {
         let due = cx.settings.checkpoint_after(self.state_bytes);
-        let is_early = self.early.is_some_and(|(last, _)| last == position.checkpoint);
+        let is_early = self.is_hurried(position.checkpoint + 1);
         let is_due = match self.progress {
             Progress::Idle => is_early || self.ordered_bytes >= due,
             // The third signer may be slower, and would never finish if each next one cut it short.
@@ -154,15 +160,29 @@ impl Checkpoints {
         cx.settings.checkpoint_bytes.max(self.state_bytes)
     }
 
-    /// Another member lacks `bytes` of the log. If the last checkpoint would leave it much of that,
-    /// the next is asked for now.
-    pub fn hasten(&mut self, cx: &Context, position: &Position, bytes: u64) {
-        let now = cx.now.monotonic;
-        if bytes.min(self.ordered_bytes) / 2 > self.worth_in_log(cx)
-            && self.early.is_none_or(|(_, at)| now >= at + EARLY_GAP)
+    /// The member in `seat` lacks `bytes` of the log. If that is much, the checkpoint that is under way is
+    /// hurried, or the next is asked for now if the last would leave it much.
+    pub fn hasten(&mut self, cx: &Context, position: &Position, seat: usize, bytes: u64) {
+        let (now, much) = (cx.now.monotonic, 2 * self.worth_in_log(cx));
+        let needs_next = self.ordered_bytes > much;
+        if bytes > much
+            && (needs_next || !matches!(self.progress, Progress::Idle))
+            && self.hurried[seat].is_none_or(|(_, at)| now >= at + EARLY_GAP)
         {
-            self.early = Some((position.checkpoint, now));
+            self.hurried[seat] = Some((position.checkpoint + u64::from(needs_next), now));
         }
+    }
+
+    fn is_hurried(&self, number: u64) -> bool {
+        self.hurried.iter().flatten().any(|(hurried, _)| *hurried == number)
+    }
+
+    /// Until when `seat` had better wait for a fresh checkpoint than fetch the saved one, and then that too.
+    pub fn fresh_by(&self, seat: usize) -> Option<Micros> {
+        let saved = self.saved.as_ref().map_or(0, Saved::number);
+        let (_, since) = self.hurried[seat].filter(|(number, _)| *number > saved)?;
+        let has_begun = !matches!(self.progress, Progress::Idle);
+        Some(since + if has_begun { SAVED_WITHIN } else { BEGINS_WITHIN })
     }
 
     /// Freezes the state and encodes it in the background. A member whose job or disk is still busy
@@ -185,7 +205,8 @@ impl Checkpoints {
 
     fn encode(&mut self, cx: &mut Context, mut encoder: Box<Encoder>) {
         self.progress = Progress::Encoding;
-        let bytes = cx.settings.checkpoint_bytes / STEPS;
+        let is_hurried = self.is_hurried(encoder.draft.manifest.number());
+        let bytes = cx.settings.checkpoint_bytes / if is_hurried { HURRIED_STEPS } else { STEPS };
         cx.run_job(move || {
             let chunks = encoder.step(bytes);
             Encoded(encoder, chunks)
@@ -207,7 +228,9 @@ impl Checkpoints {
     pub fn resume_encoding(&mut self, cx: &mut Context, is_behind: bool) {
         let extra = if is_behind { PAUSE_WHEN_BEHIND } else { 0 };
         match std::mem::take(&mut self.progress) {
-            Progress::Pausing(encoder, until) if cx.is_due(until + extra) => {
+            Progress::Pausing(encoder, until)
+                if self.is_hurried(encoder.draft.manifest.number()) || cx.is_due(until + extra) =>
+            {
                 self.encode(cx, encoder)
             }
             other => self.progress = other,
@@ -215,17 +238,11 @@ impl Checkpoints {
     }
 
     /// Signs this member's draft once the headers are `certified` that far, and saves it once two
-    /// others have signed the same. One that `is_catching_up` from a checkpoint has no use for it.
-    pub fn vote(
-        &mut self,
-        cx: &mut Context,
-        order: &Order,
-        certified: Height,
-        is_catching_up: bool,
-    ) {
+    /// others have signed the same. It has no use for one that the checkpoint being `fetched` covers.
+    pub fn vote(&mut self, cx: &mut Context, order: &Order, certified: Height, fetched: u64) {
         let Progress::Voting(draft, _) = &self.progress else { return };
         let number = draft.manifest.number();
-        if is_catching_up || self.saved.as_ref().is_some_and(|s| s.number() >= number) {
+        if fetched >= number || self.saved.as_ref().is_some_and(|s| s.number() >= number) {
             self.progress = Progress::Idle;
         } else if self.own_vote.is_some_and(|vote| vote.checkpoint == number) {
             self.count_votes(cx);
@@ -307,10 +324,14 @@ impl Checkpoints {
         }));
     }
 
+    /// This member has jumped to the others' checkpoint at `position`.
+    pub fn jumped(&mut self, position: &Position) {
+        (self.ordered_bytes, self.epoch) = (0, position.epoch());
+    }
+
     /// A checkpoint from the others is on disk, and this member `has_jumped` to it or was past it.
-    pub fn fetched(&mut self, cx: &mut Context, offer: Offer, has_jumped: bool) {
+    fn fetched(&mut self, cx: &mut Context, offer: Offer, has_jumped: bool) {
         if has_jumped {
-            (self.ordered_bytes, self.epoch) = (0, offer.manifest.position.epoch());
             cx.counters.checkpoints_fetched += 1;
             prune_log(cx, offer.manifest.position.clone());
         }

@@ -8,6 +8,7 @@ use std::sync::MutexGuard;
 use harbourline_types::{Machine, Micros};
 
 use self::ledger::{Execution, Ledger};
+use crate::block::EpochRound;
 use crate::context::Context;
 use crate::order::{Commit, Round};
 
@@ -57,7 +58,12 @@ impl<M: Machine> Executor<M> {
 
     /// The round of the oldest commit whose result is still to come.
     pub fn oldest(&self) -> Option<Round> {
-        self.execution.oldest().map(|(_, round)| round)
+        self.oldest_in_epoch().map(|(_, round)| round)
+    }
+
+    /// The same, with its epoch.
+    pub fn oldest_in_epoch(&self) -> Option<EpochRound> {
+        self.execution.oldest()
     }
 
     pub fn is_busy(&self) -> bool {
@@ -79,18 +85,12 @@ impl<M: Machine> Executor<M> {
         self.execution.must_drain()
     }
 
-    /// Executes the next commit. One that `may_leave` this thread does so if it is large.
-    pub fn run(
-        &mut self,
-        cx: &mut Context,
-        commit: Commit,
-        may_leave: bool,
-        before_checkpoint: bool,
-    ) -> Outcome {
+    /// Executes the next commit. A large one leaves this thread.
+    pub fn run(&mut self, cx: &mut Context, commit: Commit, before_checkpoint: bool) -> Outcome {
         self.is_wanted_idle &= self.is_busy();
         let is_needed = self.idle_ledger().is_none_or(|ledger| ledger.needs(&commit));
         let is_large = has_inputs(&commit) && commit.bytes >= cx.settings.large_commit_bytes;
-        if self.is_busy() || (may_leave && is_large) {
+        if self.is_busy() || is_large {
             self.execution
                 .begin(commit, before_checkpoint)
                 .into_iter()

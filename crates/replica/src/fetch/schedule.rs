@@ -169,6 +169,11 @@ impl Fetcher {
         self.supplier.is_some_and(|(_, until)| now < until)
     }
 
+    /// Whether no other member is bringing this one up to date.
+    pub fn may_supply(&self, seat: usize, now: Micros) -> bool {
+        self.supplier.is_none_or(|(supplier, until)| supplier == seat || until <= now)
+    }
+
     /// The member has more to give. It is asked again at once if its answer `helped`.
     pub fn has_more(&mut self, seat: usize, helped: bool, now: Micros) {
         // A few times what this answer took, so that a supplier that dies is soon passed over.

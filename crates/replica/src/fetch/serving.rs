@@ -11,7 +11,7 @@ use crate::certify::Certifier;
 use crate::checkpoint::{CHUNK_WINDOW, Checkpoints, Offer};
 use crate::context::Context;
 use crate::log::Logged;
-use crate::message::{Body, Fetch, FetchResponse, MAX_ENTRIES, Purpose, Standing};
+use crate::message::{Body, Fetch, FetchResponse, MAX_ENTRIES, Page, Purpose, Standing};
 use crate::order::Order;
 use crate::work_budget::Supplied;
 
@@ -42,6 +42,10 @@ enum Request {
 struct Requests {
     /// Only its latest fetch is kept.
     fetch: Option<Fetch>,
+    /// Whether that waits for a fresh checkpoint.
+    is_held: bool,
+    /// The run of it that has been told of its past.
+    recalled_for: Option<u64>,
     chunks: VecDeque<(u64, u32)>,
     /// The request that the disk is working on.
     reading: Option<Request>,
@@ -53,7 +57,7 @@ struct Requests {
 
 impl Requests {
     fn is_waiting(&self) -> bool {
-        self.reading.is_none() && (self.fetch.is_some() || !self.chunks.is_empty())
+        self.reading.is_none() && (self.fetch.is_some() && !self.is_held || !self.chunks.is_empty())
     }
 
     fn charge(&mut self, bytes: usize, now: Micros) {
@@ -73,16 +77,18 @@ impl Server {
 
     pub fn on_fetch(&mut self, from: usize, fetch: Fetch) {
         if fetch.within_limits() {
-            self.requests[from].fetch = Some(fetch);
+            (self.requests[from].fetch, self.requests[from].is_held) = (Some(fetch), false);
         }
     }
 
     pub fn serve(&mut self, cx: &mut Context, held: &mut Holdings) {
         for seat in cx.others().iter() {
+            self.requests[seat].is_held =
+                self.requests[seat].is_held && held.is_fresh_soon(cx, seat);
             while self.requests[seat].is_waiting() && cx.is_due(self.requests[seat].next_at) {
                 let requests = &mut self.requests[seat];
                 requests.charge(0, cx.now.monotonic);
-                if let Some(fetch) = requests.fetch.take() {
+                if let Some(fetch) = requests.fetch.take_if(|_| !requests.is_held) {
                     self.serve_fetch(cx, held, seat, fetch);
                 } else if let Some((checkpoint, index)) = requests.chunks.pop_front() {
                     requests.reading = Some(Request::Chunk { checkpoint, index });
@@ -102,7 +108,14 @@ impl Server {
             cx.fetcher.want_for(Purpose::InReturn, to, now);
             cx.wake_at(now);
         }
-        if let Some((entries, ends_page)) = held.in_memory(&fetch) {
+        let in_memory = held.in_memory(&fetch);
+        if !in_memory
+            .as_ref()
+            .is_some_and(|(_, ends_page)| *ends_page && fetch.page.until.is_none())
+        {
+            self.recall_past(cx, held, to, &fetch);
+        }
+        if let Some((entries, ends_page)) = in_memory {
             self.requests[to].supplied.entries(&entries, 0, now);
             return self.respond(cx, held, to, &fetch, entries, ends_page);
         }
@@ -114,7 +127,7 @@ impl Server {
         let first = cx.log.first(|logged| is_due(logged) && held.should_send(&fetch, logged));
         let lacks = if in_reach { first.map_or(0, |(_, bytes)| bytes) } else { u64::MAX };
         if fetch.purpose != Purpose::Certificates {
-            held.checkpoints.hasten(cx, held.order.position(), lacks);
+            held.checkpoints.hasten(cx, held.order.position(), to, lacks);
         }
         let saves_much = |offer: &Offer| {
             let position = &offer.manifest.position;
@@ -130,6 +143,10 @@ impl Server {
         };
         if let Some(offer) = held.checkpoints.saved().map(|saved| saved.best_offer(&cx.mates)) {
             let is_better = !in_reach || saves_much(&offer) || is_safer(&offer);
+            if is_better && held.is_fresh_soon(cx, to) {
+                (self.requests[to].fetch, self.requests[to].is_held) = (Some(fetch), true);
+                return;
+            }
             // T7: the asker needs two offers or two answers with blocks, and the other may give either.
             if is_better || could_be_forged && offer.manifest.position.at() > fetch.at() {
                 let (run, number, offer) = (fetch.run, fetch.number, Box::new(offer));
@@ -145,6 +162,18 @@ impl Server {
         let bytes = self.requests[to].read_bytes.min(fetch.bytes as usize).max(LEAST_READ) as u32;
         self.requests[to].reading = Some(Request::Fetch(fetch));
         cx.disk(DiskOp::ReadLog { token: to as u64, segment, from, bytes });
+    }
+
+    /// K2: a joining member may take long to fetch all, and this one may be gone by then. The number is that of no
+    /// open request, so the answer to `fetch` is still awaited.
+    fn recall_past(&mut self, cx: &mut Context, held: &Holdings, to: usize, fetch: &Fetch) {
+        if fetch.standing != Standing::Joined
+            && self.requests[to].recalled_for.replace(fetch.run) != Some(fetch.run)
+        {
+            let (number, page) = (fetch.number.wrapping_sub(1), Page::default());
+            let early = Fetch { number, page, purpose: Purpose::Certificates, ..fetch.clone() };
+            self.respond(cx, held, to, &early, Vec::new(), true);
+        }
     }
 
     fn finish_read(&mut self, token: u64) -> Option<(usize, Request)> {
@@ -225,6 +254,10 @@ impl Server {
 }
 
 impl Holdings<'_> {
+    fn is_fresh_soon(&self, cx: &mut Context, seat: usize) -> bool {
+        self.checkpoints.fresh_by(seat).is_some_and(|at| !cx.is_due(at))
+    }
+
     fn should_send(&self, fetch: &Fetch, logged: &Logged) -> bool {
         match logged {
             Logged::Block(epoch, id) => {

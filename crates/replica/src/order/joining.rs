@@ -15,6 +15,10 @@ use crate::message::{MAX_ENTRIES, Message, RecoveryResponse};
 /// Names a sync that no block waits for. Blocks are numbered from 1.
 pub const NO_BLOCK: u64 = 0;
 
+fn height(signed: &SignedHead) -> (EpochRound, EpochRound) {
+    (signed.head.at(), signed.head.synced())
+}
+
 impl Host for Context {
     fn now(&self) -> Micros {
         self.now.monotonic
@@ -55,21 +59,29 @@ impl Order {
     /// Remembers a member's highest block.
     pub(super) fn note_signed(&mut self, signed: &SignedHead) {
         let highest = &mut self.members[signed.head.author.index()].highest;
-        let height = |it: &SignedHead| (it.head.at(), it.head.synced());
         if highest.as_ref().is_none_or(|known| height(known) < height(signed)) {
             *highest = Some(signed.clone());
         }
     }
 
-    /// What this member says to a joining one that has all its blocks.
+    /// What this member says to a joining one. After a restart only its DAG may show what it has heard.
     pub fn recovery_response(&self, cx: &Context, asker: usize) -> RecoveryResponse {
         let decided = self.position.at();
         let own = self.epoch.attendance.latest(cx.me.index());
+        let held = self.epoch.dag.slot(self.epoch.attendance.latest(asker), asker);
+        let heard = held.map(|block| &block.signed).chain(&self.members[asker].highest);
         RecoveryResponse {
             decided,
             reached: decided.max((decided.0, own)),
             may_have_proposed: self.signing.may_have_proposed(),
-            yours: self.members[asker].highest.clone(),
+            yours: heard.max_by_key(|it| height(it)).cloned(),
+        }
+    }
+
+    /// `seat` has said what it knows of this member's past, ahead of its blocks.
+    pub fn heard_early_from(&mut self, seat: usize, response: &RecoveryResponse) {
+        if !self.signing.has_joined() {
+            self.members[seat].early_response.get_or_insert_with(|| response.clone());
         }
     }
 
@@ -88,7 +100,7 @@ impl Order {
         }
     }
 
-    /// Notes a block from the log, before the rounds that it may decide.
+    /// Notes a block from the log, whether or not it can join the DAG.
     pub fn note_replayed(&mut self, block: &Block) {
         self.signing.replayed(block.head().epoch, &block.vertex);
     }
@@ -112,7 +124,16 @@ impl Order {
         self.signing.doubt_disk(cx);
     }
 
+    /// Once two members have given all that they had, what the third has said early will do (K2). So a member
+    /// that goes while this one catches up is not waited for.
     pub fn try_to_join(&mut self, cx: &mut Context) {
+        let answered = self.signing.answered();
+        for seat in cx.others().iter().filter(|it| answered.count() >= 2 && !answered.contains(*it))
+        {
+            if let Some(response) = self.members[seat].early_response.take() {
+                self.heard_all_from(cx, seat, response);
+            }
+        }
         self.signing.advance(cx, self.reached());
     }
 

@@ -6,7 +6,7 @@ use harbourline_types::{Micros, SEATS, Seat};
 use super::{BlockRef, Order};
 use crate::block::{EpochRound, SignedHead};
 use crate::context::Context;
-use crate::message::{Body, Broadcast, Endorsement};
+use crate::message::{Body, Broadcast, Endorsement, RecoveryResponse};
 use crate::work_budget::FarBlocks;
 
 /// A stamp that is this old no longer outranks a lower one.
@@ -23,6 +23,10 @@ pub struct Remote {
     pub claims: EpochRound,
     /// The highest block of its that has come here, kept or not. Only its author checks it (K2).
     pub highest: Option<SignedHead>,
+    /// What it said of this member's past when it was first asked.
+    pub early_response: Option<RecoveryResponse>,
+    /// How long its last answer to a broadcast took, and when that came.
+    pub echo: (Micros, Micros),
     /// Its last `sent_at`, and when that arrived.
     stamp: Option<(Micros, Micros)>,
     /// The same, kept after it is echoed.
@@ -58,7 +62,7 @@ impl Order {
 
     /// The seat has changed hands, and its last holder knows nothing of the epochs to come (K2).
     pub(super) fn forget_holder(&mut self, seat: usize) {
-        self.members[seat].highest = None;
+        (self.members[seat].highest, self.members[seat].early_response) = (None, None);
         self.signing.forget(seat);
     }
 
@@ -92,6 +96,7 @@ impl Order {
             member.least_lead = Some(least);
             member.last_stamp = (broadcast.sent_at, now);
             member.stamp = Some(member.last_stamp);
+            member.echo = broadcast.echo.map_or(member.echo, |at| (now.saturating_sub(at), now));
             self.slowness.hear(from, broadcast.delay, now);
             broadcast.echo.into_iter().for_each(|sent_at| self.time_round_trip(cx, from, sent_at));
         }

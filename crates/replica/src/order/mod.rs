@@ -10,6 +10,7 @@ mod dag;
 mod decide;
 mod intake;
 mod joining;
+mod lag;
 mod lookahead;
 mod members;
 #[cfg(test)]
@@ -54,6 +55,7 @@ use crate::{Backlog, Event, Evidence, Phase, SubmitError, Urgency};
 pub use dag::{BlockRef, Frontier, Role, Round, Seats, Vertex};
 pub use decide::{Commit, Decided};
 pub use joining::NO_BLOCK;
+pub use lag::FAR_BEHIND;
 pub use lookahead::Sealed;
 pub use pacing::{Demand, Pacing};
 pub use position::Position;
@@ -62,13 +64,9 @@ pub use queue::Batch;
 pub use signing::Disk;
 pub use valve::Kind;
 
-/// A member is lagging when two others are more than this many rounds ahead of its DAG.
-const LAG_ROUNDS: Round = 4;
 /// What a busy round counts for in a tick, in blocks of the usual size. Between sites a tick does not stop
 /// short of that, since all the peer's other work would come before its vote.
 const ROUND_OF_BLOCKS: usize = 24;
-/// The spare is always a little behind, and counts as caught up within this many rounds.
-const SPARE_LAG: Round = 256;
 
 /// How the parts that take commits stand, as far as that bears on making blocks.
 #[derive(Clone, Copy)]
@@ -119,6 +117,7 @@ pub struct Order {
     /// Set until its first block, which brings group time up to date and marks its return, and
     /// while a member that has lost data waits for it to run a round (K2).
     returning: bool,
+    lagging_since: Option<Micros>,
 
     members: [Remote; SEATS],
     timing: Timing,
@@ -181,6 +180,7 @@ impl Order {
             standby: Default::default(),
             slowness: Default::default(),
             returning: true,
+            lagging_since: None,
             position,
             committee,
             last_epoch,
@@ -315,28 +315,12 @@ impl Order {
         self.epoch.dag.highest_round()
     }
 
-    /// Rounds by which two other members, so at least one honest one, are ahead.
-    pub fn lag(&self) -> Round {
-        let mut claims: [_; SEATS] = std::array::from_fn(|seat| self.members[seat].claims);
-        claims.sort_unstable();
-        let (epoch, round) = claims[SEATS - 2];
-        match epoch.cmp(&self.position.epoch()) {
-            std::cmp::Ordering::Less => 0,
-            std::cmp::Ordering::Equal => round.saturating_sub(self.highest_round()),
-            std::cmp::Ordering::Greater => round + LAG_ROUNDS,
-        }
-    }
-
-    pub fn is_lagging(&self) -> bool {
-        self.lag() > LAG_ROUNDS
-    }
-
     pub fn phase(&self, cx: &Context) -> Phase {
         match self.source {
             Source::OwnLog => Phase::Replaying,
             Source::Checkpoint => Phase::Transferring,
             _ if self.is_joining() || !self.clock.wall.is_judged() => Phase::Joining,
-            _ if self.is_lagging() && !(cx.is_spare() && self.lag() <= SPARE_LAG) => Phase::Lagging,
+            _ if self.must_catch_up(cx) => Phase::Lagging,
             _ if cx.mates.present().epoch() > self.position.epoch() + 1 => Phase::Lagging,
             _ if !self.is_seated(cx) => Phase::Unseated,
             _ => Phase::Active,

@@ -75,6 +75,11 @@ impl Order {
         theirs.at() > self.position.at() || (theirs.at() == self.position.at() && unknown())
     }
 
+    /// The size of the blocks in the DAG whose rounds are yet to be decided.
+    pub fn undecided_bytes(&self) -> usize {
+        self.blocks_after(self.position.frontier.decided).map(|block| block.bytes.len()).sum()
+    }
+
     /// The other member that seems to have come furthest.
     pub fn furthest(&self, cx: &Context) -> Option<usize> {
         cx.others().iter().max_by_key(|&seat| self.members[seat].claims)

@@ -26,16 +26,17 @@ impl<M: Machine> Replica<M> {
     }
 
     pub(super) fn commit_decided_rounds(&mut self) {
-        while (self.replay.is_some() || !self.must_pause()) && self.commit_next_round() {}
+        while !self.must_pause() && self.commit_next_round() {}
     }
 
     /// Whether decided rounds have to wait before they are executed.
     fn must_pause(&self) -> bool {
-        self.executor.is_full() || self.certifier.is_full() || self.cx.turn_is_over()
+        self.executor.is_full()
+            || self.replay.is_none() && (self.certifier.is_full() || self.cx.turn_is_over())
     }
 
     /// Returns whether a round was decided or executed.
-    pub(super) fn commit_next_round(&mut self) -> bool {
+    fn commit_next_round(&mut self) -> bool {
         if self.unsealer.is_waiting() {
             return self.execute();
         }
@@ -54,8 +55,7 @@ impl<M: Machine> Replica<M> {
         let Replica { cx, order, executor, unsealer, .. } = self;
         let Some(commit) = unsealer.pop(cx, order, executor) else { return false };
         let round = commit.round;
-        match executor.run(cx, commit, self.replay.is_none(), order.position().is_checkpoint_due())
-        {
+        match executor.run(cx, commit, order.position().is_checkpoint_due()) {
             Outcome::Applied(applied) => self.take_result(applied, None),
             Outcome::Idle => self.end_round(None),
             Outcome::Away => order.slowness.executes(round, cx.now.monotonic),
@@ -114,7 +114,8 @@ impl<M: Machine> Replica<M> {
 
     /// Signs new headers, and reports the commits that have a quorum.
     pub(super) fn certify(&mut self) {
-        let more_to_execute = self.must_pause();
+        let is_catching_up = self.cx.fetcher.is_catching_up(self.cx.now.monotonic);
+        let more_to_execute = self.must_pause() || is_catching_up && self.executor.is_busy();
         self.certifier.try_offered(&mut self.cx, &self.order, more_to_execute);
         self.certifier.check_history(&mut self.cx);
         if self.cx.is_halted() {

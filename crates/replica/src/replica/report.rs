@@ -7,6 +7,7 @@ use harbourline_types::{Committee, Digest, GroupId, Height, Machine, Micros, Mil
 
 use super::Replica;
 use crate::context::Unchecked;
+use crate::order::FAR_BEHIND;
 use crate::{Backlog, Disagreement, Kind, Phase, Stages, Status};
 
 impl<M: Machine> Replica<M> {
@@ -120,6 +121,19 @@ impl<M: Machine> Replica<M> {
     /// Whether this member may sign blocks and answer clients (K1).
     pub fn is_caught_up(&self) -> bool {
         self.order.is_caught_up(&self.cx)
+    }
+
+    /// About how long ago its group was where it is. It is 0 for one that keeps up, also if the group stands still.
+    pub fn behind(&self, now: Micros) -> Micros {
+        let fetching = self.asker.behind_since.filter(|_| self.is_resting());
+        let fetching = fetching.map_or(0, |since| now.saturating_sub(since));
+        let executing = if self.unsealer.is_waiting() { 0 } else { self.order.commits_behind(now) };
+        fetching.max(executing).max(self.order.blocks_behind(now))
+    }
+
+    /// Whether it could take another member's place at once.
+    pub fn keeps_up(&self, now: Micros) -> bool {
+        self.is_caught_up() && self.behind(now) < FAR_BEHIND
     }
 
     /// Set while two other members or more contradict this one's ledger (R6).

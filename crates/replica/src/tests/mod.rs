@@ -3,6 +3,7 @@
 mod alone;
 mod amnesia;
 mod checker;
+mod coming_back;
 mod disagreement;
 mod handovers;
 mod latency;

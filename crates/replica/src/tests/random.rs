@@ -100,13 +100,22 @@ enum Traffic {
     Sealed,
     /// Seals and words, between sites.
     Spread,
+    /// Seals, and logs that take so long to replay that the others' checkpoints overtake that.
+    SlowReplays,
 }
 
 fn run(seed: u64, traffic: Traffic) -> World {
     let mut conditions = conditions(&mut ChaCha8Rng::seed_from_u64(!seed));
     let has_seals = traffic != Traffic::Plain;
     conditions.delay += if traffic == Traffic::Spread { 15 * MS } else { 0 };
+    if traffic == Traffic::SlowReplays {
+        let settings = &mut conditions.settings;
+        (settings.checkpoint_bytes, settings.checkpoint_ratio) = (10_000, 40);
+    }
     let mut world = World::new(seed, Conditions { has_seals, ..conditions });
+    if traffic == Traffic::SlowReplays {
+        world.processes.iter_mut().for_each(|process| process.read_time = 60 * MS);
+    }
     let (odd, byzantine) = (world.rng.random_range(0..SEATS), world.rng.random_bool(0.7));
     let mut old_disk = MemoryDisk::default();
     start_all(&mut world, SEATS);
@@ -191,6 +200,11 @@ fn random_faults_leave_no_seal_unopened() {
 #[test]
 fn r5_between_sites_random_faults_have_no_undecided_header_signed_and_lose_nothing() {
     run_seeds("0..20", Traffic::Spread);
+}
+
+#[test]
+fn random_faults_that_cut_replays_short_lose_nothing() {
+    run_seeds("0..10", Traffic::SlowReplays);
 }
 
 /// `HARBOURLINE_SEEDS=A..B` runs other seeds.

@@ -71,6 +71,9 @@ pub struct Process {
     pub skew: i64,
     pub slowness: Micros,
     pub paused_until: Micros,
+    /// Added to each read of its log, and to each job.
+    pub read_time: Micros,
+    pub job_time: Micros,
     /// The bytes a second that can reach it, if there is a limit, and when that link is free.
     pub line: Option<(u64, Micros)>,
     /// The same for all that it sends.
@@ -198,6 +201,8 @@ impl World {
             lie,
             bug: None,
             is_on_a_fork: false,
+            read_time: 0,
+            job_time: 0,
             line: None,
             uplink: None,
             reads_in_full: false,
@@ -535,17 +540,20 @@ impl World {
     fn write(&mut self, p: usize, op: DiskOp) {
         let process = &mut self.processes[p];
         let replies = matches!(op, DiskOp::Sync(_) | DiskOp::ReadLog { .. });
+        let extra = if matches!(op, DiskOp::ReadLog { .. }) { process.read_time } else { 0 };
         process.log_queue.push_back(op);
         if replies {
-            process.disk_free_at = process.disk_free_at.max(self.now) + self.conditions.sync;
+            process.disk_free_at =
+                process.disk_free_at.max(self.now) + self.conditions.sync + extra;
             self.schedule(p, self.processes[p].disk_free_at, Delivery::Log);
         }
     }
 
     fn in_background(&mut self, p: usize, work: Background) {
+        let extra = if matches!(work, Background::Job(_)) { self.processes[p].job_time } else { 0 };
         self.processes[p].background.push_back(work);
         let free_at = &mut self.processes[p].background_free_at;
-        *free_at = (*free_at).max(self.now) + self.rng.random_range(1..8 * MS);
+        *free_at = (*free_at).max(self.now) + self.rng.random_range(1..8 * MS) + extra;
         self.schedule(p, self.processes[p].background_free_at, Delivery::Background);
     }
 

@@ -70,9 +70,11 @@ impl Signatures {
             self.witnesses.met(receiver, sender.seat(), now);
             if message.is_recovery_response() {
                 self.witnesses.responded(sender.seat(), receiver, now);
-                if let Some(at) = self.last_heard(receiver, sender.seat()) {
-                    self.witnesses.reminded(receiver, at);
-                }
+            }
+            if message.recalls_past()
+                && let Some(at) = self.last_heard(receiver, sender.seat())
+            {
+                self.witnesses.reminded(receiver, at);
             }
             for signed in message.signatures().0.filter(|s| s.head.author == receiver.seat()) {
                 self.witnesses.reminded(receiver, signed.head.synced());
