@@ -1,13 +1,13 @@
 # An order passes size whose fill then aborts
 
-**Open.**
+**Partly fixed.** An independent reading of the rules found it. The judge of races showed its other forms.
 
-**Found by** an independent reading of the rules. It is open.
+**How it showed.** A claim is granted the ask at 100, and a cut aborts its fill. An ioc that came meanwhile has paid 101. A sale likewise went past a bid that its group had reduced in a cut.
 
-**How it shows.** A claim is granted the ask at 100, and a cut aborts its fill. An ioc that came meanwhile has paid 101.
+**Cause.** Until the home answers, the book cannot tell a fill that will abort from one that will settle. Waiting for each answer had a fifth of a busy market's takers refused ([603](../603-waits-that-cost-too-much.md)).
 
-**Cause.** Until the home answers, the maker group cannot tell a fill that will abort from one that will settle.
+**Fix.** [Later fills fail with the one that they may have passed](../1721-later-fills-fail-too.md), which costs nothing until one fails. A sender refuses a sale's picks rather than leave out a bid that stays.
 
-**Tried.** Waiting for every such answer had a fifth of a busy market's takers refused with no fault ([603](../603-waits-that-cost-too-much.md)). Claims do wait for size that a sweep of several groups holds.
+**What is open.** The sender has the last word on a claim, and the keeper on the fills that it opens. So a purchase can still settle past the lots of a keeper's fill that is then given up. So can a sweep that a third group has opened. An ioc can also get nothing while such lots are out.
 
-**Tests.** In `market`: expected to fail, `turns::known_issue_an_order_passes_size_whose_fill_then_aborts`.
+**Tests.** In `market`: `no_order_trades_past_size_whose_fill_then_aborts`, and as an expected failure `known_issue_a_claim_passes_size_whose_fill_the_keeper_then_gives_up`.

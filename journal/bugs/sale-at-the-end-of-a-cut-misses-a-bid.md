@@ -1,9 +1,13 @@
-# A sale at the end of a cut misses the price of an answered bid
+# A sale at the end of a cut missed the price of an answered bid
 
-**Open.** A tester found it with `record7-sale-at-the-end-of-a-cut-misses-an-answered-bid`, which still fails on format 8.
+**Fixed.** A tester found it with `record7-sale-at-the-end-of-a-cut-misses-an-answered-bid`.
 
-**How it shows.** Near the end of a cut in a quiet market, a bid at 120 is answered as resting. A gtc to sell at 80 follows, and gets 80.
+**How it showed.** Near the end of a cut in a quiet market, a bid at 120 was answered as resting. A gtc to sell at 80 followed, and got 80.
 
-**Cause.** The keeper takes a bid as saved in an outage only if it arrives late. But a sender that is alone (D18) answers bids at once, so a bid from the outage's last moments runs as if it were new, and takes the later ask. The sender should mark such bids. That was not tried.
+**Cause.** The keeper took a bid as saved only if it arrived late. But a sender that was alone (D18) answered bids at once, so a bid from the outage's last moments ran as if it were new.
 
-**Test.** `known_issue_a_sale_at_the_end_of_a_cut_misses_the_price_of_an_answered_bid`, in `market`.
+**Fix.** [A bid is answered as saved only once its book is sure to be down when it arrives](../1720-turns-through-an-outage.md#a-saved-bid-finds-its-book-down). The sender says so in its stream, and waits until what it had sent before is 2 s old.
+
+**Cost.** A bid from the first 4 s of a cut can wait up to 2 s for its answer.
+
+**Test.** `a_sale_at_the_end_of_a_cut_gets_the_price_of_an_answered_bid`, in `market`.

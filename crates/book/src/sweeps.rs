@@ -34,8 +34,8 @@ impl Book {
         self.state.ties.remove(ticket);
         let until = waited.unwrap_or(self.state.now.saturating_add(sweep.waits_ms));
         let may_wait = has_room && self.state.now < until;
-        // One that is alone is in no ring, so like any order it waits rather than pass an older offer.
-        let reach = self.reach(sweep, may_wait && sweep.is_alone);
+        // One that is alone is in no ring, so like any order it never passes an older offer.
+        let reach = self.reach(sweep, sweep.is_alone);
         let now = self.share(sweep, &reach, Counting::Now);
         let ties = self.ties_passed(&reach, now.as_ref());
         let would_wait = may_wait && (now.is_none() || sweep.is_alone && !ties.is_empty());

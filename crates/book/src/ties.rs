@@ -117,6 +117,14 @@ impl Ties {
 }
 
 impl Book {
+    /// Whether an offer has come to cross lots that a sweep has picked, as it can in an outage.
+    pub fn crosses_a_tie(&self) -> bool {
+        [Side::Buy, Side::Sell].into_iter().any(|side| {
+            let best = || self.orders.best(side.opposite()).map(|slot| &self.orders[slot]);
+            self.best_tied(side).is_some_and(|tied| best().is_some_and(|it| it.reaches(tied)))
+        })
+    }
+
     /// The best place of a live offer that a sweep has picked.
     pub(crate) fn best_tied(&self, side: Side) -> Option<Place> {
         let (_, best) = self.ties_ahead(side, (u64::MAX, u64::MAX)).next()?;

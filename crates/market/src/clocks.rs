@@ -44,9 +44,9 @@ impl Clocks {
         self.heard.insert(group, time);
     }
 
-    /// Whether `other` has told a time from `deadline` on.
-    pub fn has_reached(&self, other: GroupId, deadline: Millis) -> bool {
-        self.heard.get(&other).is_some_and(|time| *time >= deadline)
+    /// How long before the last time that `other` has told `date` was.
+    pub fn age(&self, other: GroupId, date: Millis) -> Millis {
+        self.heard.get(&other).map_or(0, |time| time.saturating_sub(date))
     }
 
     /// How long ago `other` told its last time, beyond its quickest message, if its clock has kept pace.

@@ -145,6 +145,7 @@ impl Exchange {
                 self.release_sweep(fill, with, reason, out)
             }
             Event::Release { fill, with, reason } => self.release_fill(fill, with, reason),
+            Event::GaveUp(fill) => self.keeper.note_failing(fill),
             Event::Ended { fill, aborted, held_ms, .. } => {
                 self.end_hold(fill, (aborted, held_ms), out);
                 self.end_attempt(fill, (aborted, held_ms), out);

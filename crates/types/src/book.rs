@@ -225,7 +225,13 @@ pub struct Entries {
     /// In the order in which it ran their actions.
     pub entries: Vec<Entry>,
     /// The keeper's last question. All that the sender had run when it heard that has now been sent.
+    /// Or else [`Entries::ALONE`].
     pub heard: Option<u64>,
+}
+
+impl Entries {
+    /// The number of no question. It says that the sender has begun to answer bids as saved (D18).
+    pub const ALONE: u64 = 0;
 }
 
 /// A trade that the keeper has chosen, for a taker that is named beside it.
@@ -383,6 +389,9 @@ pub enum Move {
 
 /// A new order that would have to wait behind this many orders and sweeps is refused (D24).
 pub const MOST_WAITING_ORDERS: usize = 4_096;
+
+/// How long an edit that meets its owner's offer waits for an end of that offer to arrive (D8).
+pub const OTHER_QUOTE_MS: Millis = 250;
 
 /// A fok that meets this many offers is *large*. Once an owner's large foks have met [`FOK_SHARE`] offers of
 /// one book in a commit, its others are refused as contended, since one that fails costs it nothing (D24).

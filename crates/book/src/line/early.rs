@@ -16,7 +16,7 @@ pub struct Early {
     ripe: BTreeSet<u64>,
     /// Those in the line whose waits are over, until their places have been looked at.
     ripe_in_line: BTreeSet<u64>,
-    passed: Wait,
+    pub passed: Wait,
     /// The wait of each side's last end.
     pub last: [Wait; 2],
 }

@@ -28,6 +28,8 @@ impl Book {
             ticket,
             entry,
             turn,
+            wait,
+            is_from_outage: self.state.down.is_some(),
             placed_at,
             has_waited,
             is_yielding,
@@ -35,7 +37,7 @@ impl Book {
             yields_to: None,
             touch,
         };
-        line.arrivals.push_back(Arrival::Entry(new, wait));
+        line.arrivals.push_back(Arrival::Entry(new));
     }
 
     /// Whether no sound group would have made the entry.
@@ -65,17 +67,20 @@ impl Book {
             line.unseen.push_back(Waiter { placed_at: Some(self.state.now), ..waiter });
         } else if line.early.has_ripe() {
             self.confirm_places();
+        } else if line.rising.is_some() {
+            self.come_up();
         } else {
             match line.arrivals.pop_front() {
-                Some(Arrival::Entry(waiter, wait)) => self.admit(waiter, wait),
+                Some(Arrival::Entry(waiter)) => self.admit(waiter),
                 Some(Arrival::Passed(passed)) => line.early.pass(passed),
                 None => {}
             }
         }
     }
 
-    fn admit(&mut self, mut waiter: Waiter, wait: Wait) {
+    fn admit(&mut self, mut waiter: Waiter) {
         self.state.looks += VISIT;
+        let wait = waiter.wait;
         let (number, side, now) = (waiter.number, waiter.ticket.side, self.state.now);
         if !waiter.entry.is_end() {
             return self.state.line.unseen.push_back(Waiter { placed_at: Some(now), ..waiter });
@@ -144,7 +149,8 @@ impl Book {
         let mut waiters = std::mem::take(&mut self.state.line.seen);
         let (mut behind, mut moving) = (Shadow::default(), BTreeSet::new());
         for waiter in waiters.iter_mut().rev() {
-            if ripe.contains(&waiter.number) {
+            let is_awaited = waiter.placed_at.is_none() || waiter.is_yielding;
+            if is_awaited && ripe.contains(&waiter.number) {
                 waiter.placed_at = Some(self.state.now);
                 let side = waiter.ticket.side;
                 let old = waiter.entry.target().and_then(|id| self.live(side, &id));

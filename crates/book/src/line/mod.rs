@@ -11,14 +11,17 @@
 mod early;
 mod joining;
 mod outlook;
+mod rising;
 mod scanning;
 mod shadow;
+mod yielding;
 
 use crate::Wait;
 use crate::order::Order;
 use early::Early;
 use harbourline_types::book::{Entry, Scope, Ticket};
 use harbourline_types::{Account, ActionId, Lots, Millis, Side};
+use rising::Rising;
 use serde::{Deserialize, Serialize};
 use shadow::{Shadow, Touch};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -41,13 +44,16 @@ struct Waiter {
     ticket: Ticket,
     entry: Entry,
     turn: Turn,
+    wait: Wait,
+    /// Whether the book was down when it came (D16).
+    is_from_outage: bool,
     /// Since when its own wait has been over.
     placed_at: Option<Millis>,
     has_waited: bool,
     /// Whether it waits for an offer of its owner's to end, and whether it has done so (D8).
     is_yielding: bool,
     has_yielded: bool,
-    /// The wait of the last end on the other side, when it joined the line.
+    /// The wait of the last end on the other side that counts for that.
     yields_to: Option<Wait>,
     /// As of the last scan.
     touch: Touch,
@@ -56,7 +62,7 @@ struct Waiter {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly all are entries")]
 enum Arrival {
-    Entry(Waiter, Wait),
+    Entry(Waiter),
     /// This fence and time have passed.
     Passed(Wait),
 }
@@ -65,6 +71,7 @@ enum Arrival {
 pub struct Line {
     /// What has yet to be looked at, in order.
     arrivals: VecDeque<Arrival>,
+    rising: Option<Rising>,
     early: Early,
     /// The front of the line, which the scan has found must wait, and the rest.
     seen: VecDeque<Waiter>,
@@ -113,7 +120,7 @@ impl Line {
         self.is_stale
             || !self.unseen.is_empty()
             || self.early.has_ripe()
-            || !self.arrivals.is_empty()
+            || self.rising.map_or(!self.arrivals.is_empty(), |it| self.early.has_passed(it.until))
     }
 
     pub fn note_change(&mut self) {
@@ -147,9 +154,11 @@ impl Line {
         if self.stale_at.take_if(|time| *time <= passed.until).is_some() {
             self.note_change();
         }
-        match self.arrivals.is_empty() {
-            true => self.early.pass(passed),
-            false => self.arrivals.push_back(Arrival::Passed(passed)),
+        if self.rising.is_some() || self.arrivals.is_empty() {
+            self.early.pass(passed);
+        }
+        if self.rising.is_some() || !self.arrivals.is_empty() {
+            self.arrivals.push_back(Arrival::Passed(passed));
         }
     }
 

@@ -6,7 +6,7 @@ use super::{Turn, Waiter};
 use crate::order::{NEVER, Order};
 use crate::orders::place;
 use crate::taking::Running;
-use crate::{Book, Event, Wait};
+use crate::{Book, Event};
 use harbourline_types::book::{Ending, Entry, MOST_WAITING_ORDERS, Ruling, Sweeping};
 use harbourline_types::{Millis, Reason, Side};
 
@@ -36,10 +36,15 @@ impl Book {
 
     fn scan(&mut self, mut waiter: Waiter) {
         let looks = self.state.looks;
-        let last_end = self.state.line.early.last[waiter.ticket.side.opposite() as usize];
-        let last_end = *waiter.yields_to.get_or_insert(last_end);
+        let last_end = self.last_end_for(&mut waiter);
+        if waiter.is_yielding && !self.would_meet_any(&waiter) {
+            (waiter.is_yielding, waiter.has_yielded) = (false, true);
+        }
         let mut outlook = self.outlook(&waiter);
-        if outlook.meets_own && self.yields(&mut waiter, last_end) {
+        if self
+            .wait_to_yield(&waiter, &outlook, last_end)
+            .is_some_and(|it| self.yields(&mut waiter, it))
+        {
             outlook = self.outlook(&waiter);
         }
         let (line, now) = (&mut self.state.line, self.state.now);
@@ -53,6 +58,7 @@ impl Book {
             // An edit ahead whose old offer this takes may now take less, and keep fewer waiting.
             line.is_rough |=
                 outlook.marks.iter().any(|(slot, _)| line.shadow.names(&self.orders[*slot]));
+            line.is_rough |= line.shadow.has_yielder && waiter.entry.is_end();
             self.apply(waiter, false);
         } else if waiter.is_plain_order() && !waiter.has_waited && !self.has_room() {
             self.apply(waiter, true);
@@ -84,26 +90,8 @@ impl Book {
         self.keep_waiting(waiter, outlook, (Some(until), looks));
     }
 
-    fn has_room(&self) -> bool {
+    pub(super) fn has_room(&self) -> bool {
         self.state.line.shadow.orders < MOST_WAITING_ORDERS
-    }
-
-    /// An order whose first offer is its owner's waits, once, as long as the last end on that side does. It keeps
-    /// no other order from the offers there meanwhile. So a maker can move both its quotes past its own spread (D8).
-    /// Ends that came after it joined the line do not count, or such waits could follow one another without end.
-    fn yields(&mut self, waiter: &mut Waiter, wait: Wait) -> bool {
-        let (side, has_room) = (waiter.ticket.side, self.has_room());
-        let early = &mut self.state.line.early;
-        if waiter.placed_at.is_none() || waiter.has_yielded || early.has_passed(wait) || !has_room {
-            return false;
-        }
-        early.insert((waiter.number, side), wait, None);
-        (waiter.is_yielding, waiter.has_yielded) = (true, true);
-        if waiter.turn == Turn::Kept {
-            waiter.turn = Turn::None;
-        }
-        self.tell_turn(waiter);
-        true
     }
 
     /// The scan is stale at `until`, or when any order that this one counts on expires.
@@ -125,6 +113,7 @@ impl Book {
         }
         line.stale_at = line.stale_at.into_iter().chain(until.filter(|time| *time != NEVER)).min();
         line.shadow.add(&touch);
+        line.shadow.has_yielder |= waiter.is_yielding;
         line.shadow.orders += usize::from(waiter.is_plain_order() || waiter.is_sweep());
         if let Some(side) = touch.takes.or(touch.wants.first().copied()).map(|(side, _)| side) {
             let looks = self.state.looks - looks_before;
@@ -141,7 +130,7 @@ impl Book {
     /// An order that `finds_no_room` to wait is refused (D24).
     fn apply(
         &mut self,
-        Waiter { number, came_at, ticket, entry, turn, .. }: Waiter,
+        Waiter { number, came_at, ticket, entry, turn, wait, is_from_outage, .. }: Waiter,
         finds_no_room: bool,
     ) {
         let line = &mut self.state.line;
@@ -150,7 +139,8 @@ impl Book {
         let is_barred = finds_no_room || turn == Turn::Lost;
         self.state.events.extend(is_barred.then_some(Event::Barred(ticket)));
         self.emit(Event::Released(ticket));
-        if ticket.side == Side::Buy && entry.placing().is_some() && self.state.down.is_none() {
+        let may_rest = entry.placing().is_some_and(|new| Order::new(new, 0, 0).rests());
+        if ticket.side == Side::Buy && may_rest && self.state.down.is_none() {
             self.state.last_bid_at = came_at.max(self.state.last_bid_at);
         }
         match &entry {
@@ -165,7 +155,9 @@ impl Book {
             }
             Entry::End { order, .. } => self.end(ticket, order),
             Entry::Reduce { order, lots, .. } => self.reduce(ticket, order, *lots),
-            Entry::Replace(edit) => self.replace((ticket, number), edit, is_barred),
+            Entry::Replace(edit) => {
+                self.replace((ticket, number, wait.fence), edit, is_barred, is_from_outage)
+            }
             Entry::Stop(stop) => {
                 let (stops, owner) = (&mut self.state.line.stops, (ticket.side, stop.owner));
                 stops.extract_if(owner..=owner, |_, (last, _)| *last == number).for_each(drop);

@@ -39,6 +39,8 @@ pub struct Shadow {
     halves: [Half; 2],
     /// How many of them are plain orders or sweeps.
     pub orders: usize,
+    /// Whether any waits for an offer of its owner's to end (D8).
+    pub has_yielder: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

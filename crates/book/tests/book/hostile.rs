@@ -112,7 +112,7 @@ fn no_entries_of_a_sender_panic_a_book_or_change_its_asks() {
             }
         }
         assert!(undone.is_empty());
-        assert!(rig.call(|book, now| book.set_down(None, now)).is_empty());
+        assert_eq!(rig.call(|book, now| book.set_down(None, now)), [Event::Up]);
         let all = trades(&rig.place(order(99, 9, (Side::Buy, 101, Lots::MAX))));
         let ranked = (0..ASKS).step_by(2).chain((1..ASKS).step_by(2));
         assert_eq!(all, Vec::from_iter(ranked.map(|ask| (99, ask, LOTS))));

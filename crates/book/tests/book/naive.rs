@@ -14,6 +14,8 @@ use std::ops::Range;
 struct Offer {
     order: Placing,
     arrival: u64,
+    /// Counts with the arrivals.
+    rank: u64,
     left: Lots,
     /// The picked lots that a reduction has left no room for.
     excess: Lots,
@@ -32,6 +34,7 @@ struct Waiter {
     wait: Wait,
     arrival: u64,
     came_at: Millis,
+    is_from_outage: bool,
     /// Its place in the line as an order, and as an end.
     turn: Option<u64>,
     placed: Option<u64>,
@@ -51,7 +54,7 @@ struct Walk {
 
 #[derive(Default)]
 pub struct Naive {
-    /// In the order in which they came to rest.
+    /// By rank.
     offers: Vec<Offer>,
     waiters: Vec<Waiter>,
     ties: Vec<(Ticket, Pick)>,
@@ -61,6 +64,7 @@ pub struct Naive {
     expected: VecDeque<Event>,
     pub now: Millis,
     pub fence: u64,
+    pub heard: u64,
     pub down: Option<Reason>,
 }
 
@@ -217,9 +221,11 @@ impl Naive {
             self.rule(order, Ruling::Ended(Ending::Refused(Reason::Contended)));
         } else if rests(order) {
             let (left, open, order) = (walk.left, lots - walk.left, *order);
+            self.arrivals += 1;
             self.offers.push(Offer {
                 order,
                 arrival,
+                rank: self.arrivals,
                 left,
                 excess: 0,
                 picked: counted + open,
@@ -277,9 +283,12 @@ impl Naive {
         self.rule(&offer.order, Ruling::Sized { lots: size - counted, counted });
     }
 
-    fn apply(&mut self, Waiter { ticket, entry, arrival, came_at, is_barred, .. }: Waiter) {
+    fn apply(
+        &mut self,
+        Waiter { ticket, entry, wait, arrival, came_at, is_barred, is_from_outage, .. }: Waiter,
+    ) {
         let by_entry = Ending::Entry(ticket.number);
-        if ticket.side == Side::Buy && entry.placing().is_some() && self.down.is_none() {
+        if ticket.side == Side::Buy && entry.placing().is_some_and(rests) && self.down.is_none() {
             self.last_bid_at = self.last_bid_at.max(came_at);
         }
         let is_earlier = |offer: &Offer, owner| {
@@ -298,7 +307,8 @@ impl Naive {
             Entry::Replace(new) => {
                 let old = self.live(new.old).map(|at| self.offers[at]);
                 let is_unsure = self.is_tied(new.old)
-                    || self.down.is_some() && old.is_some_and(|old| old.open > 0);
+                    || (self.down.is_some() || self.heard < wait.fence)
+                        && old.is_some_and(|old| old.open > 0);
                 let refusal = (self.refusal(&new.order))
                     .or((new.counts_picks && is_unsure).then_some(Reason::InDoubt))
                     .or((is_barred && self.would_take(&new.order)).then_some(Reason::Contended));
@@ -310,6 +320,13 @@ impl Naive {
                     Ok((lots, counted)) => {
                         self.rule(&new.order, Ruling::Sized { lots, counted });
                         self.run(&new.order, arrival, (lots, counted));
+                        if let Some(at) = self.find(new.order.party.order) {
+                            match is_from_outage && self.down.is_some() {
+                                true => self.offers[at].rank = arrival,
+                                false => self.offers[at].since = self.now,
+                            }
+                            self.offers.sort_by_key(|offer| offer.rank);
+                        }
                     }
                     Err(reason) => self.rule(&new.order, Ruling::Ended(Ending::Refused(reason))),
                 }
@@ -416,6 +433,7 @@ impl Naive {
             wait,
             arrival,
             came_at: self.now,
+            is_from_outage: self.down.is_some(),
             turn,
             placed,
             wanted,
@@ -506,11 +524,17 @@ impl Naive {
         self.apply(waiter);
     }
 
+    /// For the first offer in its way.
+    fn would_be_refused(&self, order: &Placing) -> bool {
+        self.walk(order, 1, false).is_stopped
+            || order.tif == TimeInForce::PostOnly && self.would_take(order)
+    }
+
     fn note_wait(&mut self, at: usize, has_turn: bool) {
         let waiter = &self.waiters[at];
         let takes = Vec::from_iter(self.takes(waiter).iter().map(|pick| pick.maker));
-        let meets_own = self.walk(waiter.entry.placing().unwrap(), 1, false).is_stopped;
-        assert!(has_turn || meets_own || waiter.entry.is_end(), "{waiter:?} is denied its turn");
+        let may_yield = self.would_be_refused(waiter.entry.placing().unwrap());
+        assert!(has_turn || may_yield || waiter.entry.is_end(), "{waiter:?} is denied its turn");
         if has_turn && waiter.wanted.is_some() {
             // From here on it is ahead of those that came later, even as an end.
             let (old, place) = (waiter.entry.target().unwrap(), waiter.placed.unwrap());
@@ -598,6 +622,7 @@ impl Naive {
                     self.release(waiter);
                 }
                 Event::Uncrosses => self.uncross(),
+                Event::Up => self.down = None,
                 _ => panic!("{event:?} has no cause"),
             }
         }
@@ -608,7 +633,13 @@ impl Naive {
     pub fn assert_at_rest(&self) {
         assert!(self.cross().is_none() && !self.offers.iter().any(|it| it.is_parked));
         let is_early = |it: &Waiter| it.entry.is_end() && it.placed.is_none();
-        let has_cause = self.waiters.iter().any(is_early)
+        let may_yield = |it: &Waiter| {
+            let until = if it.entry.is_end() { it.came_at + OTHER_QUOTE_MS } else { it.wait.until };
+            (self.now < until || self.fence < it.wait.fence)
+                && it.entry.placing().is_some()
+                && (it.turn.is_none() || it.entry.is_end())
+        };
+        let has_cause = self.waiters.iter().any(|it| is_early(it) || may_yield(it))
             || self.ties.iter().any(|(_, pick)| self.live(pick.maker).is_some());
         assert!(self.waiters.is_empty() || has_cause, "{:?} wait for nothing", self.waiters);
     }

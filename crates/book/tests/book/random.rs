@@ -24,6 +24,8 @@ struct Run {
     waits: [Wait; 2],
     /// Whether a commit may have more calls than one.
     is_hasty: bool,
+    /// As the book was last told.
+    is_down: bool,
     /// How often an end waits, and how often an order is a sweep.
     odds: (f64, f64),
     /// How many of each kind of event there have been.
@@ -54,6 +56,7 @@ impl Run {
             fills,
             sweeps,
             waits,
+            is_down: false,
             is_hasty: seed % 8 >= 4,
             odds,
             seen,
@@ -208,7 +211,13 @@ impl Run {
         (self.naive.now, self.naive.fence) = (self.rig.now, self.naive.fence + fences);
         self.naive.place_ends();
         let fence = self.naive.fence;
-        self.call(|book, now| book.advance(fence, now));
+        // One fence in four lapses.
+        let heard = if fence % 4 == 3 { self.naive.heard } else { fence };
+        self.naive.heard = heard;
+        self.call(|book, now| {
+            book.hear(heard);
+            book.advance(fence, now)
+        });
     }
 
     fn close_dead(&mut self, most: usize) {
@@ -216,7 +225,8 @@ impl Run {
     }
 
     fn set_down(&mut self, down: Option<Reason>) {
-        self.naive.down = down;
+        self.naive.down = down.or(self.naive.down);
+        self.is_down = down.is_some();
         self.call(|book, now| book.set_down(down, now));
     }
 
@@ -230,7 +240,7 @@ impl Run {
             }
             32..35 => self.close_dead(1),
             35 => self.set_down(Some(Reason::GroupUnreachable)),
-            36..46 if self.naive.down.is_some() => self.set_down(None),
+            36..46 if self.is_down => self.set_down(None),
             46..52 => self.rig.restore(),
             _ => {
                 let (side, entry) = self.entry();

@@ -126,7 +126,10 @@ impl Rig {
     }
 
     pub fn pass(&mut self, fence: u64) -> Vec<Event> {
-        self.call(|book, now| book.advance(fence, now))
+        self.call(|book, now| {
+            book.hear(fence);
+            book.advance(fence, now)
+        })
     }
 }
 

@@ -418,8 +418,7 @@ fn no_plain_order_waits_while_its_book_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "a later order has had the bid")]
-fn known_issue_an_edit_that_waits_as_an_outage_ends_has_its_turn_among_the_orders_that_cross() {
+fn an_edit_that_waits_as_an_outage_ends_has_its_turn_among_the_orders_that_cross() {
     for (rival_date, winner) in [(20, 4), (40, 3)] {
         let mut rig = book_of(&[order(1, 1, (Buy, 100, 1)), order(2, 2, (Sell, 110, 1))]);
         rig.now = 100;

@@ -67,7 +67,10 @@ impl Protocol {
         self.in_doubt.extend(fill.is_in_doubt().then_some(id));
         self.timers.insert((0, id));
         let patience = Patience::new(fill.opened_at, fill.opened_at);
-        self.fills.insert(id, Box::new(Entry { fill, wake_at: Some(0), booking, patience }));
+        self.fills.insert(
+            id,
+            Box::new(Entry { fill, wake_at: Some(0), booking, patience, has_no_picks: false }),
+        );
         Some(())
     }
 }

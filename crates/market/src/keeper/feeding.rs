@@ -87,7 +87,9 @@ impl Exchange {
             }
         }
         let questions = &mut self.keeper.partner(from).questions;
-        if let Some(heard) = heard.filter(|number| questions.hear(*number, self.cx.now)) {
+        if heard == Some(Entries::ALONE) {
+            questions.heed_outage();
+        } else if let Some(heard) = heard.filter(|number| questions.hear(*number, self.cx.now)) {
             if questions.is_in_touch(self.cx.now) {
                 self.cx.clocks.renew_lead(from, self.cx.now);
             }
@@ -104,6 +106,7 @@ impl Exchange {
         };
         let ahead = self.keeper.partners.iter().filter(is_ahead).map(|(sender, _)| *sender);
         self.cx.engine.defer(ahead.collect());
+        self.keeper.partners.values_mut().for_each(|partner| partner.notice_stall(self.cx.now));
         self.follow_through(out);
     }
 
@@ -114,7 +117,7 @@ impl Exchange {
             let why_down = partner.why_down(&self.cx, sender, has_own_asks);
             due.extend(partner.questions.lapse(now).map(|last| (sender, Queued::Lapsed(last))));
             for (&market, kept) in &partner.books {
-                let down = self.cx.check_open(market).err().or(why_down);
+                let down = self.cx.check_open(market).err().or(why_down).or(kept.why_failing());
                 if down != kept.down || kept.book.next_timer().is_some_and(|time| time <= now) {
                     due.push((sender, Queued::Tend(market)));
                 }
@@ -142,11 +145,11 @@ impl Exchange {
     pub(super) fn update_down(&mut self, book: BookId) -> bool {
         let (has_own_asks, partner) = (self.check_asks_entered(), self.keeper.partner(book.sender));
         let why_down = partner.why_down(&self.cx, book.sender, has_own_asks);
+        let why_down = why_down.or(partner.kept(book.market).why_failing());
         let down = self.cx.check_open(book.market).err().or(why_down);
         let is_news = std::mem::replace(&mut partner.kept(book.market).down, down) != down;
         if is_news {
-            let what = down.map_or(Move::Up, Move::Down);
-            self.keeper.call(book, Some(what)).set_down(down, self.cx.now);
+            self.keeper.call(book, down.map(Move::Down)).set_down(down, self.cx.now);
         }
         is_news
     }
@@ -195,7 +198,10 @@ impl Exchange {
             }
             Queued::Heard(question) => {
                 partner.questions.come_up(question);
-                partner.books.values_mut().for_each(|kept| kept.moves.push(Move::Heard(question)));
+                for kept in partner.books.values_mut() {
+                    kept.moves.push(Move::Heard(question));
+                    kept.book.hear(question);
+                }
                 partner.pass_fence(question);
             }
             Queued::Lapsed(question) => partner.pass_fence(question),
@@ -220,11 +226,16 @@ impl Exchange {
     fn wait_of(&mut self, ticket: Ticket, entry: &Entry) -> Wait {
         let delay = self.cx.genesis.cancel_wait(entry.market()).delay;
         let partner = self.keeper.partner(self.cx.half(entry.market()).1);
-        let is_cut_off = partner.kept(entry.market()).down == Some(Reason::GroupUnreachable);
+        let is_cut_off =
+            partner.kept(entry.market()).book.why_down() == Some(Reason::GroupUnreachable);
         let is_delayed = delay > 1 && !(is_cut_off && ticket.side == Side::Buy);
         let questions = &mut partner.questions;
+        if !entry.is_end() {
+            let is_unsure = ticket.side == Side::Sell && !questions.is_in_touch(self.cx.now);
+            return Wait { fence: if is_unsure { questions.next() } else { 0 }, until: 0 };
+        }
         Wait {
-            fence: if ticket.side == Side::Sell && entry.is_end() { questions.want() } else { 0 },
+            fence: if ticket.side == Side::Sell { questions.want() } else { 0 },
             until: if is_delayed { self.cx.now + delay } else { 0 },
         }
     }

@@ -2,9 +2,10 @@
 //!
 //! Every picked lot is in exactly one open fill, or on its way back.
 
-use super::BookId;
+use super::{BookId, Keeper};
 use crate::exchange::Exchange;
 use crate::trading::holds::{Escrow, Role};
+use harbourline_commit::Event;
 use harbourline_commit::limits::UNREACHABLE_MS;
 use harbourline_types::book::{Ending, Entry, Move, Pick, Picks, Placing, Reply, Ruling, Ticket};
 use harbourline_types::{
@@ -70,6 +71,16 @@ impl Fills {
     }
 }
 
+impl Keeper {
+    /// Its book picks nothing until this fill's lots are back, since those picks would go past them (D16).
+    pub fn note_failing(&mut self, fill: FillId) {
+        let found = self.fills.open.range((fill, GroupId(0))..).next().filter(|it| it.0.0 == fill);
+        if let Some((&(_, sender), &Picks { market, .. })) = found {
+            self.kept(BookId { sender, market }).failing.insert(fill);
+        }
+    }
+}
+
 /// What `trades` have settled of each pick. An over-faulted sender may have granted other bids than
 /// those picked. The taker's lots are spent all the same, so they count against the first picks left.
 fn settled_of(picks: &Picks, trades: &[Trade]) -> Vec<Pick> {
@@ -112,10 +123,11 @@ impl Exchange {
     /// noticed. It has been refused or answered as saved, so nothing is picked for it or passes it (D16, D17).
     /// One that is only late is like any other.
     pub(super) fn notice_outage(&mut self, sender: GroupId, entries: &[Entry]) {
-        let mut orders = entries.iter().filter_map(|entry| Some((entry, entry.placing()?)));
-        let (first, longest_silence) = (orders.next(), self.longest_silence());
+        let longest_silence = self.longest_silence();
         let (partner, cx) = (self.keeper.partner(sender), &self.cx);
-        let follows_silence = partner.follows_silence(first.is_some(), cx.now);
+        let patience =
+            if partner.follows_silence(cx.now) { UNREACHABLE_MS } else { longest_silence };
+        let first = entries.iter().find_map(|entry| Some((entry, entry.placing()?)));
         let Some((entry, order)) = first else { return };
         let claim = match *entry {
             Entry::Place { claim: Some(sequence), .. } => {
@@ -125,17 +137,16 @@ impl Exchange {
         };
         // An order's date may be by this group's clock, and its claim's is by the sender's.
         let date = claim.map_or(order.date, |open| open.legs[0].escrowed_at);
-        let patience = if follows_silence { UNREACHABLE_MS } else { longest_silence };
+        let age = cx.clocks.age(sender, date);
         // Clocks drift apart, so a message that only seems old counts only where a saved bid is at stake.
-        let may_be_saved = || {
-            let rests = |bid: &Placing| matches!(bid.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
-            entries.iter().filter_map(Entry::placing).any(rests)
-        };
-        if cx.clocks.has_reached(sender, date.saturating_add(patience))
-            || cx.clocks.staleness(sender, cx.now) >= patience && may_be_saved()
-        {
+        let seems_old = age.saturating_add(cx.clocks.staleness(sender, cx.now)) >= patience;
+        let rests = |bid: &Placing| matches!(bid.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
+        if age >= patience || seems_old && entries.iter().filter_map(Entry::placing).any(rests) {
             partner.questions.heed_outage();
+        } else if seems_old {
+            return;
         }
+        partner.was_silent = false;
     }
 
     /// Grants `picks` to their taker's claim, or else opens a fill for them.
@@ -247,6 +258,7 @@ impl Exchange {
         };
         let open = Arc::new(Open::new(kind, escrows.into_iter().map(leg).collect()));
         let fill = self.cx.engine.open(open.clone(), out)?;
+        picks.picks.is_empty().then(|| self.cx.engine.note_no_picks(fill));
         self.reserve_all((fill, &open), picks, out);
         self.keeper.partner(book.sender).reply(Reply::Picked(fill, picks.clone()));
         Ok(fill)
@@ -323,11 +335,18 @@ impl Exchange {
         }
     }
 
-    /// A fill that fails does so alone, unless the sender has refused its picks because it is alone or ahead of
-    /// its books (D5, D17).
+    /// A fill that fails puts all its sender's books down only if that has refused its picks because it is alone or
+    /// ahead of them (D5, D17).
     pub(crate) fn release_picks(&mut self, fill: FillId, with: GroupId, reason: Reason) {
         if reason == Reason::GroupUnreachable && self.keeper.fills.has_picks(fill, with) {
             self.keeper.partner(with).questions.heed_outage();
+        }
+        // The engine takes a whole extract first. So the fills that fail with this one come next.
+        let next = self.cx.engine.events().find(|event| !matches!(event, Event::Ended { .. }));
+        if let Some(&Event::Release { fill: next, .. }) = next
+            && self.keeper.fills.has_picks(fill, with)
+        {
+            self.keeper.note_failing(next);
         }
         self.end_picks(fill, with, &[]);
     }
@@ -358,6 +377,7 @@ impl Exchange {
             && let Some(Ended { fill, picks, settled, .. }) = self.keeper.fills.ended.pop_front()
         {
             let what = fill.map_or(Move::Unbound, Move::FillEnded);
+            fill.inspect(|fill| _ = self.keeper.kept(book).failing.remove(fill));
             self.keeper.call(book, Some(what)).picks_ended(&picks, &settled, self.cx.now);
         }
         true

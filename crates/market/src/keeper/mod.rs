@@ -143,6 +143,9 @@ impl Exchange {
             Event::Released(ticket) => self.keeper.kept(book).moves.push(Move::Released(ticket)),
             Event::Waits { ticket, order, is_new, has_turn: holds } => {
                 self.keeper.kept(book).moves.push(Move::Waits { ticket, holds });
+                if !holds && ticket.side == Side::Sell {
+                    self.keeper.partner(book.sender).questions.want();
+                }
                 if is_new {
                     self.allow_claim_to_wait(&order, out)
                 }
@@ -156,6 +159,7 @@ impl Exchange {
             }
             Event::Barred(ticket) => self.keeper.kept(book).moves.push(Move::Barred(ticket)),
             Event::Uncrosses => self.keeper.kept(book).moves.push(Move::Uncrosses),
+            Event::Up => self.keeper.kept(book).moves.push(Move::Up),
             Event::Hinders(ticket) => self.note_hindrance(ticket.number),
             Event::Picked(picks) => {
                 self.keeper.spend(book.sender, TRADE_WORK * picks.picks.len());

@@ -3,9 +3,9 @@
 use super::questions::Questions;
 use super::saving::{with_no_orders, without_orders};
 use harbourline_book::Book;
-use harbourline_commit::limits::UNREACHABLE_MS;
+use harbourline_commit::limits::{RESEND_MS, UNREACHABLE_MS};
 use harbourline_types::book::{Entry, Move, Picks, Reply, Ticket};
-use harbourline_types::{ActionId, MarketId, Millis, Side, Ticks};
+use harbourline_types::{ActionId, FillId, MarketId, Millis, Reason, Side, Ticks};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -20,9 +20,9 @@ pub struct Partner {
     pub told_short: bool,
     /// The number of the sender's last entry.
     pub arrived: u64,
-    /// When its last entries came, and whether no order has come since its last long silence.
+    /// When its last entries came, and whether the orders that its last long silence held up may be yet to come.
     heard_at: Millis,
-    was_silent: bool,
+    pub was_silent: bool,
     /// The taker and first maker of recent fills that came back short.
     failed: BTreeSet<(ActionId, ActionId)>,
     queue: VecDeque<Queued>,
@@ -40,7 +40,9 @@ pub struct Kept {
     #[serde(serialize_with = "without_orders", deserialize_with = "with_no_orders")]
     pub book: Book,
     /// What the book was last told of its market.
-    pub down: Option<harbourline_types::Reason>,
+    pub down: Option<Reason>,
+    /// The fills that have been given up, or have failed with another, until their lots are back (D16).
+    pub failing: BTreeSet<FillId>,
     /// What the sender was last told.
     pub best_ask: Option<Ticks>,
     /// This commit's.
@@ -61,6 +63,13 @@ pub enum Queued {
     Tend(MarketId),
 }
 
+impl Kept {
+    /// Why it must pick nothing until some lots have come back or settled.
+    pub fn why_failing(&self) -> Option<Reason> {
+        (!self.failing.is_empty() || self.book.crosses_a_tie()).then_some(Reason::Contended)
+    }
+}
+
 impl Queued {
     fn is_own_order(&self) -> bool {
         matches!(self, Queued::Entry(Ticket { side: Side::Sell, .. }, Entry::Place { .. }))
@@ -77,8 +86,10 @@ impl Queued {
 
 impl Partner {
     pub fn kept(&mut self, market: MarketId) -> &mut Kept {
-        let new =
-            || Kept { book: Book::new(market), down: None, best_ask: None, moves: Vec::new() };
+        let new = || {
+            let (down, failing, best_ask, moves) = Default::default();
+            Kept { book: Book::new(market), down, failing, best_ask, moves }
+        };
         self.books.entry(market).or_insert_with(new)
     }
 
@@ -86,13 +97,23 @@ impl Partner {
         self.replies.push(reply);
     }
 
-    /// Notes that entries have come, and says whether any order among them is the first after a silence in
-    /// which the sender could have found this group out of reach (F6).
-    pub fn follows_silence(&mut self, has_order: bool, now: Millis) -> bool {
+    /// Notes that entries have come, and says whether they may have been held up by a silence in which the sender
+    /// could have found this group out of reach (F6).
+    pub fn follows_silence(&mut self, now: Millis) -> bool {
         let silence = now.saturating_sub(std::mem::replace(&mut self.heard_at, now));
-        let was_silent = self.was_silent || silence >= UNREACHABLE_MS;
-        self.was_silent = was_silent && !has_order;
-        was_silent
+        self.was_silent |= silence >= UNREACHABLE_MS;
+        self.was_silent
+    }
+
+    /// If this group has stalled while the sender's entries waited, that may have saved a bid which has come already.
+    pub fn notice_stall(&mut self, now: Millis) {
+        let is_late = |kept: &Kept| {
+            kept.book.waiters() > 0
+                && kept.book.next_timer().is_some_and(|time| time + RESEND_MS <= now)
+        };
+        if self.heard_at + UNREACHABLE_MS <= now && self.books.values().any(is_late) {
+            self.questions.heed_outage();
+        }
     }
 
     /// Notes that `picks` have come back short, and says whether the same had before.

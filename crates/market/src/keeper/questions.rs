@@ -17,6 +17,8 @@ pub struct Questions {
     last: (u64, Millis),
     /// Those with no answer that have yet to lapse, each with the time at which it will.
     open: VecDeque<(u64, Millis)>,
+    /// The last answer that has come, though the books may have yet to get that far.
+    heard: u64,
     /// Whether an end waits for the next.
     is_wanted: bool,
     /// Why the books are down, and the last question from before that.
@@ -29,6 +31,10 @@ impl Questions {
     /// The number of the question that this commit will end with.
     pub fn want(&mut self) -> u64 {
         self.is_wanted = true;
+        self.next()
+    }
+
+    pub fn next(&self) -> u64 {
         self.last.0 + 1
     }
 
@@ -50,6 +56,7 @@ impl Questions {
     /// Whether `number` is that of an open question, or of any that can bring the books up, however late. It
     /// answers all earlier ones too.
     pub fn hear(&mut self, number: u64, now: Millis) -> bool {
+        self.heard = number.clamp(self.heard, self.last.0);
         let found = self.open.binary_search_by_key(&number, |(number, _)| *number).ok();
         let Some(position) = found.filter(|position| now < self.open[*position].1) else {
             return self.down.is_some_and(|(_, before)| before < number && number <= self.last.0);
@@ -81,8 +88,9 @@ impl Questions {
     /// The sender's stream shows that its books are untrue. Any answer that is still to come is behind that, so
     /// books that are down already wait for no later one.
     pub fn heed_outage(&mut self) {
-        if self.down.is_none() {
-            self.go_down(Reason::GroupUnreachable);
+        match &mut self.down {
+            Some((_, before)) => *before = self.heard.max(*before),
+            None => self.go_down(Reason::GroupUnreachable),
         }
     }
 

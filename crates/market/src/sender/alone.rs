@@ -6,6 +6,7 @@ use crate::exchange::Exchange;
 use crate::sender::link::{Awaited, Effect};
 use crate::tables::Key;
 use crate::trading::errands::EntryId;
+use harbourline_commit::limits::UNREACHABLE_MS;
 use harbourline_types::book::{Ending, Entry, Ruling};
 use harbourline_types::{GroupId, Millis, Output, Reason};
 
@@ -28,14 +29,17 @@ impl Exchange {
     /// When a commit with no inputs would have something to do for `keeper`. Its reach is lost only
     /// while the engine repeats a message, which takes commits of its own.
     pub(super) fn next_look_at(&self, keeper: GroupId) -> Option<Millis> {
-        let (_, entry) = self.sender.links.get(&keeper)?.oldest()?;
-        Some(self.cx.engine.group_time(self.alone_at(keeper, entry)))
+        let link = self.sender.links.get(&keeper)?;
+        let alone_at = link.oldest().map(|(_, entry)| self.alone_at(keeper, entry));
+        let saves_at = link.saving.front().map(|(time, _)| *time);
+        Some(self.cx.engine.group_time(alone_at.into_iter().chain(saves_at).min()?))
     }
 
     /// After a commit's inputs: gives up on silent keepers, and sends what was unsent.
     pub(crate) fn tend_entries(&mut self, out: &mut Output) {
         for keeper in self.keepers() {
             self.go_alone(keeper, out);
+            self.answer_saved(keeper, out);
         }
         self.send_unsent(out);
     }
@@ -51,6 +55,7 @@ impl Exchange {
             link.stop_awaiting(number);
             if let Effect::Offers(_) = entry.effect {
                 link.last_unruled = link.last_unruled.max(Some(number));
+                link.note_saved();
             }
             // Its book may yet place the new order, or refuse that and keep the old one.
             if let Effect::Replaces { old, new } = entry.effect {
@@ -58,7 +63,30 @@ impl Exchange {
                     link.push(Entry::End { market: entry.market, order }, None);
                 }
             }
-            self.finish_alone((keeper, number), entry.effect, out);
+            self.finish_alone((keeper, number), (entry.effect, entry.since), out);
+            self.follow_through(out);
+        }
+    }
+
+    /// Answers an offer as saved, once the last order ahead of it, which went at `sent_at`, is so old that its
+    /// book will go down before it runs that (D17). So no later ask takes its turn.
+    fn save(&mut self, keeper: GroupId, order: Key, sent_at: Millis, out: &mut Output) {
+        let due = sent_at.saturating_add(UNREACHABLE_MS);
+        match self.cx.engine.running_time(self.cx.now) < due && !self.upgrade.is_closing() {
+            true => self.sender.link(keeper).saving.push_back((due, order)),
+            false => self.rule(keeper, order, Ruling::Rests, out),
+        }
+    }
+
+    fn answer_saved(&mut self, keeper: GroupId, out: &mut Output) {
+        let now = self.cx.engine.running_time(self.cx.now);
+        let is_closing = self.upgrade.is_closing();
+        let is_due = |(due, _): &mut (Millis, Key)| *due <= now || is_closing;
+        for _ in 0..ENDS_PER_COMMIT {
+            let Some((_, order)) = self.sender.link(keeper).saving.pop_front_if(is_due) else {
+                return;
+            };
+            self.rule(keeper, order, Ruling::Rests, out);
             self.follow_through(out);
         }
     }
@@ -75,10 +103,15 @@ impl Exchange {
 
     /// Rules in the keeper's stead. A new offer stays, a reduction is done, and any other order that the entry
     /// concerns ends.
-    pub(super) fn finish_alone(&mut self, entry: EntryId, effect: Effect, out: &mut Output) {
+    pub(super) fn finish_alone(
+        &mut self,
+        entry: EntryId,
+        (effect, sent_at): (Effect, Millis),
+        out: &mut Output,
+    ) {
         let ((keeper, number), ended) = (entry, Ruling::Ended(Ending::Entry(entry.1)));
         match effect {
-            Effect::Offers(order) => self.rule(keeper, order, Ruling::Rests, out),
+            Effect::Offers(order) => self.save(keeper, order, sent_at, out),
             Effect::Takes(order) => {
                 let arrival =
                     self.offers.find(&order).and_then(|slot| self.trading.arrivals.get(slot));

@@ -30,7 +30,11 @@ impl Exchange {
         if let Entry::Place { order, claim } = &mut entry {
             *claim = self.open_claim(order, out);
         }
-        self.sender.link(self.cx.half(awaited.market).1).push(entry, Some(awaited))
+        let link = self.sender.link(self.cx.half(awaited.market).1);
+        if entry.placing().is_some() {
+            link.last_order_at = since;
+        }
+        link.push(entry, Some(awaited))
     }
 
     /// Opens a fill for an order that is likely to take, and gives its number (D6).

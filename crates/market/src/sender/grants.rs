@@ -62,6 +62,9 @@ impl Exchange {
             }
             // The ask may have passed a better bid, which has its answer and was not yet in the book.
             Side::Sell if self.sender.is_ahead_of(keeper) => return Err(Reason::GroupUnreachable),
+            Side::Sell if picks.picks.iter().any(|pick| self.lacks_lots(pick)) => {
+                return Err(Reason::Contended);
+            }
             Side::Sell => self.trades_of_makers(open, picks, picked_at),
         };
         if !open.covers(&trades) {
@@ -89,6 +92,12 @@ impl Exchange {
             Some(bid) if bid.lots > 0 && is_answered() => Reason::Contended,
             _ => Reason::OfferGone,
         }
+    }
+
+    /// Whether a bid stays open with fewer lots than were picked, as when this group has reduced it alone (D18). To
+    /// leave it out would be to go past those.
+    fn lacks_lots(&self, pick: &Pick) -> bool {
+        self.escrow_of_order(&pick.maker).is_some_and(|bid| bid.limit.lots < pick.lots)
     }
 
     /// An ask takes bids, each at the bid's own price.

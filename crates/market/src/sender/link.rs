@@ -77,6 +77,20 @@ pub struct Link {
     pub question: Option<u64>,
     /// The entry of the last offer that was answered with no word, until the keeper has come so far.
     pub last_unruled: Option<u64>,
+    /// When the last order went, in running time.
+    pub last_order_at: Millis,
+    /// The offers that are to be answered as saved, each from that time on (D18).
+    pub saving: VecDeque<(Millis, Key)>,
+    outage: Outage,
+}
+
+/// Whether any bid has been saved since the last answer, and whether the keeper has been told (D18).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Outage {
+    #[default]
+    None,
+    Untold,
+    Told,
 }
 
 impl Link {
@@ -90,6 +104,12 @@ impl Link {
         self.ends += usize::from(is_end(awaited));
         self.last += 1;
         self.last
+    }
+
+    pub fn note_saved(&mut self) {
+        if self.outage == Outage::None {
+            self.outage = Outage::Untold;
+        }
     }
 
     /// The undone entries that count against the window (D24).
@@ -125,13 +145,20 @@ impl Link {
     pub fn take_messages(&mut self, may_answer: bool) -> Vec<Entries> {
         let mut first = self.last + 1 - self.outgoing.len() as u64;
         let mut messages = Vec::new();
+        if self.outage == Outage::Untold {
+            self.outage = Outage::Told;
+            messages.push(Entries { first, entries: Vec::new(), heard: Some(Entries::ALONE) });
+        }
         for entries in self.outgoing.chunks(ENTRIES_PER_MESSAGE) {
             messages.push(Entries { first, entries: entries.to_vec(), heard: None });
             first += entries.len() as u64;
         }
         self.outgoing.clear();
         let heard = self.question.take_if(|_| may_answer);
-        match messages.last_mut() {
+        if heard.is_some() {
+            self.outage = Outage::None;
+        }
+        match messages.last_mut().filter(|last| last.heard.is_none()) {
             Some(last) => last.heard = heard,
             None if heard.is_some() => messages.push(Entries { first, entries: Vec::new(), heard }),
             None => {}

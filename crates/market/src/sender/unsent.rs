@@ -117,6 +117,8 @@ impl Exchange {
         };
         if !is_kept_back {
             return None;
+        } else if keeper != self.cx.group && matches!(effect, Effect::Offers(_)) {
+            self.sender.link(keeper).note_saved();
         }
         let unsent = &mut self.sender.unsent;
         match effect {
@@ -151,7 +153,8 @@ impl Exchange {
     /// Finishes an entry that was kept back, and says whether there was any.
     pub(crate) fn follow_sender(&mut self, out: &mut Output) -> bool {
         let Some((entry, effect)) = self.sender.unsent.to_finish.pop_front() else { return false };
-        self.finish_alone(entry, effect, out);
+        let last_sent_at = self.sender.links.get(&entry.0).map_or(0, |link| link.last_order_at);
+        self.finish_alone(entry, (effect, last_sent_at), out);
         true
     }
 

@@ -34,7 +34,7 @@ fn a_sweep_is_not_told_that_an_offer_is_gone_whose_winner_then_fails() {
 
 #[test]
 fn a_saved_bid_that_crosses_nothing_of_its_owners_is_not_passed_at_the_healing() {
-    let prices = |has_own_ask: bool| {
+    let prices = |has_own_ask: bool, has_cancel: bool| {
         let mut s = Script::new(5, 4);
         s.rest(KEY, buy(98, 1));
         let old = s.rest(OTHER, sell(110, 1));
@@ -47,16 +47,13 @@ fn a_saved_bid_that_crosses_nothing_of_its_owners_is_not_passed_at_the_healing()
         s.run_for(1_000);
         s.cut.clear();
         s.order(OTHER, Order { replaces: Some(old), ..Order::new(sell(97, 1), Gtc) });
-        s.cancel(OWNER, own);
+        has_cancel.then(|| s.cancel(OWNER, own));
         s.run_for(6_000);
         Vec::from_iter(s.settled(BASE).iter().map(|trade| trade.price))
     };
-    assert_eq!(prices(false), [100], "the later edit passed the saved bid");
-    assert_eq!(
-        prices(true),
-        [98],
-        "the bid crossed its owner's ask when it was placed, and so ends"
-    );
+    assert_eq!(prices(false, true), [100], "the later edit passed the saved bid");
+    assert_eq!(prices(true, false), [98], "the bid crosses its owner's ask, and so ends");
+    assert_eq!(prices(true, true), [100], "that ask ended before the book was up");
 }
 
 #[test]
@@ -207,4 +204,45 @@ fn a_bid_that_its_group_has_reduced_alone_stays_though_a_sale_had_picked_more_th
     let sale = s.place(OTHER, sell(100, 5), Ioc);
     assert_eq!(s.outcome(sale), Ok(3));
     s.finish();
+}
+
+#[test]
+fn a_saved_bid_that_waits_for_a_sweep_as_its_keeper_stalls_gets_those_lots() {
+    for pause in [2_100, 3_000, 6_000] {
+        let mut s = Script::new(4, 4);
+        let [ask, _] = [100, 101].map(|price| s.rest(OWNER, sell(price, 1)));
+        let far = s.genesis.find_market("A2/A3").unwrap().0;
+        s.deaf.insert(GroupId(2));
+        s.sweep(KEY, &[(buy(100, 1), &[]), (Limit { market: far, ..buy(100, 1) }, &[])]);
+        s.run_for(40);
+        let bid = s.rest(OTHER, buy(101, 1));
+        // What is sent to it meanwhile comes only after its first commit.
+        s.deaf.insert(BASE);
+        s.paused.insert(BASE);
+        s.run_for(pause);
+        s.paused.clear();
+        s.deaf.remove(&BASE);
+        s.run_for(1_000);
+        s.deaf.clear();
+        s.finish();
+        let trades =
+            Vec::from_iter(s.settled(BASE).iter().map(|it| [it.maker().order, it.taker().order]));
+        assert_eq!(trades, [[ask, bid]], "after a pause of {pause} ms");
+    }
+}
+
+#[test]
+fn no_ask_is_refused_for_a_bid_that_was_cancelled_in_a_cut_which_its_keeper_has_not_noticed() {
+    for (seller, tif) in [(OWNER, Gtc), (OTHER, PostOnly)] {
+        let mut s = Script::new(2, 3);
+        let bid = s.rest(OWNER, buy(100, 1));
+        s.run_for(3_000);
+        s.cut.insert(QUOTE);
+        let cancel = s.cancel(OWNER, bid);
+        s.answer(cancel);
+        let ask = s.place(seller, sell(100, 1), tif);
+        assert_eq!(s.outcome(ask), Ok(0));
+        s.finish();
+        assert_eq!((s.closed(ask), s.holds(seller, BASE).1), (None, 10), "{tif:?}");
+    }
 }

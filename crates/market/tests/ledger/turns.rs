@@ -46,8 +46,7 @@ fn a_bid_that_was_saved_in_a_cut_which_its_keeper_has_not_noticed_has_the_first_
 }
 
 #[test]
-#[should_panic(expected = "the sale has its own price")]
-fn known_issue_a_sale_at_the_end_of_a_cut_misses_the_price_of_an_answered_bid() {
+fn a_sale_at_the_end_of_a_cut_gets_the_price_of_an_answered_bid() {
     let prices_if_cut_for = |more| {
         let mut s = Script::new(2, 3);
         let other = s.rest(2, buy(5, 1));
@@ -125,24 +124,43 @@ fn no_sweep_of_several_groups_passes_a_tie_for_a_worse_price() {
     assert_eq!(paid(true), Some(100), "it passed the tied offer");
 }
 
+/// The first taker's fill is given up just after the later one has picked past its lots (F9).
 #[test]
-#[should_panic(expected = "it passed size that came back")]
-fn known_issue_an_order_passes_size_whose_fill_then_aborts() {
-    let paid = |is_held| {
+fn no_order_trades_past_size_whose_fill_then_aborts() {
+    for side in [Side::Buy, Side::Sell] {
+        let (taking, making, worse): (fn(_, _) -> _, fn(_, _) -> _, _) = match side {
+            Side::Buy => (buy, sell, 101),
+            Side::Sell => (sell, buy, 99),
+        };
         let mut s = Script::new(2, 3);
-        [100, 101].into_iter().for_each(|price| _ = s.rest(0, sell(price, 1)));
-        s.deaf.insert(QUOTE);
-        s.place(1, buy(if is_held { 100 } else { 99 }, 1), Ioc);
+        [100, worse].into_iter().for_each(|price| _ = s.rest(0, making(price, 1)));
+        s.deaf.insert(if side == Side::Buy { QUOTE } else { BASE });
+        s.place(1, taking(100, 1), Ioc);
         s.run_for(1_900);
-        let later = s.place(2, buy(101, 1), Ioc);
+        let later = s.place(2, taking(worse, 1), Ioc);
         s.run_for(200);
         s.deaf.clear();
         s.finish();
-        assert_eq!(s.trades, 1);
-        prices(&s, later)
-    };
-    assert_eq!(paid(false), [100]);
-    assert_eq!(paid(true), [100], "it passed size that came back");
+        assert_eq!((s.trades, s.outcome(later)), (0, Err(Reason::FillAborted)), "{side:?}");
+    }
+}
+
+/// The sender has the last word on a claim, and cannot know that the keeper will give up its own earlier fill.
+#[test]
+#[should_panic(expected = "it passed size that came back")]
+fn known_issue_a_claim_passes_size_whose_fill_the_keeper_then_gives_up() {
+    let mut s = Script::new(2, 4);
+    let bid = s.rest(0, buy(100, 1));
+    s.rest(0, sell(101, 1));
+    s.deaf.insert(QUOTE);
+    s.place(1, sell(100, 1), Gtc);
+    s.run_for(1_000);
+    s.cancel(0, bid);
+    let later = s.place(2, buy(101, 1), Ioc);
+    s.run_for(1_100);
+    s.deaf.clear();
+    s.finish();
+    assert_ne!(prices(&s, later), [101], "it passed size that came back");
 }
 
 /// A request has a post-only bid for `lots` that crosses, and then an ioc. Another's ioc follows at once.

@@ -54,6 +54,11 @@ impl Waiter {
         self.entry.placing().map(|order| Offer::new(*order, self.arrival, self.ticket.number))
     }
 
+    /// Of an end that takes effect: whether its fence has had no answer.
+    pub fn has_lapsed(&self, heard: u64) -> bool {
+        self.wait.fence.is_some_and(|(question, _)| heard < question)
+    }
+
     fn covers(&self, offer: &Offer) -> bool {
         match &self.entry {
             Entry::Stop(stop) => {
@@ -177,7 +182,9 @@ impl Line {
             .ok_or_else(|| fault!(Priority, "{ticket:?} waits, but no such order has come"))?;
         let is_first = !std::mem::replace(&mut waiter.has_waited, true);
         let (is_edit, entry, owner) = (waiter.entry.is_end(), &waiter.entry, waiter.owner());
-        let meets_own = book.offers.within(&order).next().is_some_and(|it| it.is_owners(&order));
+        let is_post_only = order.order.tif == TimeInForce::PostOnly;
+        let first = book.offers.within(&order).next();
+        let may_yield = first.is_some_and(|it| it.is_owners(&order) || is_post_only);
         if has_turn && is_edit && self.orders.contains(&(ticket.side, waiter.arrival)) {
             self.check_wait(&waiter, now)?;
             self.check_spares(
@@ -198,7 +205,7 @@ impl Line {
                 true => follows_stop || waiter.takes(book).is_empty(),
                 false => !self.is_empty(),
             };
-            require!(meets_own || is_edit && has_cause, Priority, "{entry:?} is denied its turn");
+            require!(may_yield || is_edit && has_cause, Priority, "{entry:?} is denied its turn");
             self.end_turn(&waiter);
         }
         self.waiters.insert(waiter.arrival, waiter);

@@ -14,7 +14,7 @@ pub struct Matching {
     /// Why nothing is picked.
     pub down: Option<Reason>,
     pub now: Millis,
-    /// When the last bid came that has taken effect while the book was up (D16).
+    /// When the last gtc or post-only bid came that has taken effect while the book was up (D16).
     pub last_bid_at: Millis,
     /// The order that has taken effect, while it has more to take.
     taker: Option<Offer>,
@@ -152,9 +152,10 @@ impl Matching {
         }
     }
 
-    pub fn replace(&mut self, edit: &Replacing, new: Offer, is_barred: bool) {
+    pub fn replace(&mut self, edit: &Replacing, new: Offer, is_barred: bool, has_lapsed: bool) {
         let old = self.offers.get(&edit.old).filter(|old| old.is_owners(&new)).copied();
-        let is_unsure = |old: Offer| old.tied > 0 || old.unsettled > 0 && self.down.is_some();
+        let is_silent = has_lapsed || self.down.is_some();
+        let is_unsure = |old: Offer| old.tied > 0 || old.unsettled > 0 && is_silent;
         let is_unsure = edit.counts_picks && old.is_some_and(is_unsure);
         let sized = self.sized(edit, new).and_then(|new| {
             let is_barred = is_barred && self.would_take(&new);
@@ -193,7 +194,7 @@ impl Matching {
             };
             if ruling == Ruling::Rests {
                 let earliest = if taker.side() == Side::Buy { self.last_bid_at } else { 0 };
-                let since = taker.order.date.max(earliest);
+                let since = taker.since.max(earliest);
                 let since = self.down.map_or(self.now, |_| since.min(self.now));
                 self.offers.rest(Offer { since, ..taker });
                 self.offers.change(&taker.id(), |_| ());

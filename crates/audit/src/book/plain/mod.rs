@@ -25,6 +25,8 @@ pub struct Book {
     line: Line,
     /// From their arrivals to their ends.
     sweeps: BTreeMap<Ticket, (Sweeping, SweptPicks)>,
+    /// Those of the edits that have come while the book was down (D16).
+    ranks: BTreeMap<Ticket, u64>,
     heard: u64,
     /// The last entry to take effect, until a cross is cleared. It does so again for each further fill.
     last: Option<Waiter>,
@@ -51,15 +53,22 @@ impl Book {
     fn take_effect(&mut self, waiter: &Waiter) -> Check {
         let (Ticket { side, number }, book) = (waiter.ticket, &mut self.matching);
         book.in_turn = None;
-        if let Some(id) = waiter.order().as_ref().map(Offer::id) {
+        if let Some(order) = waiter.order() {
+            let id = order.id();
             require!(book.offers.get(&id).is_none(), AtMostOnce, "{id} enters its book twice");
-            if side == Side::Buy && book.down.is_none() {
+            if side == Side::Buy && order.may_rest() && book.down.is_none() {
                 book.last_bid_at = waiter.came.time.max(book.last_bid_at);
             }
         }
         self.line.check_ends(waiter, book)?;
         match (&waiter.entry, waiter.order()) {
-            (Entry::Replace(edit), Some(new)) => book.replace(edit, new, waiter.is_barred),
+            (Entry::Replace(edit), Some(new)) => {
+                let new = match self.ranks.remove(&waiter.ticket).filter(|_| book.down.is_some()) {
+                    Some(rank) => Offer { rank, ..new },
+                    None => Offer { since: book.now, ..new },
+                };
+                book.replace(edit, new, waiter.is_barred, waiter.has_lapsed(self.heard))
+            }
             (_, Some(order)) => book.place(order, waiter.is_barred),
             (Entry::End { order, .. }, _) => book.end(order, Ending::Entry(number)),
             (Entry::Reduce { order, lots, .. }, _) => book.reduce(order, *lots, number),
@@ -81,6 +90,8 @@ impl Rules for Book {
         require!(!entry.is_obsolete(), Priority, "{entry:?} is of an earlier format");
         if let Entry::Sweep(sweep) = &entry {
             self.sweeps.insert(ticket, ((**sweep).clone(), Vec::new()));
+        } else if matches!(entry, Entry::Replace(_)) && self.matching.down.is_some() {
+            self.ranks.insert(ticket, self.matching.offers.next_rank());
         }
         self.line.enter(ticket, entry, wait, self.moment());
         Ok(())

@@ -119,10 +119,15 @@ impl Offers {
         self.all.get(id)
     }
 
-    /// Puts an order behind all others at its price.
-    pub fn rest(&mut self, offer: Offer) {
+    pub fn next_rank(&mut self) -> u64 {
         self.ranks += 1;
-        let (id, offer) = (offer.id(), Offer { rank: self.ranks, ..offer });
+        self.ranks
+    }
+
+    /// Puts an order behind all others at its price, unless it has a rank.
+    pub fn rest(&mut self, offer: Offer) {
+        let rank = if offer.rank == 0 { self.next_rank() } else { offer.rank };
+        let (id, offer) = (offer.id(), Offer { rank, ..offer });
         if offer.free() > 0 {
             self.queues[offer.side() as usize].insert(offer.place(), id);
         }

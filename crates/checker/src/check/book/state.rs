@@ -38,6 +38,8 @@ pub struct Waiter<'a> {
     pub has_yielded: bool,
     /// Whether the keeper says that it may not take (D12, D24).
     pub is_barred: bool,
+    /// Whether the book was down when it came.
+    pub is_from_outage: bool,
 }
 
 /// What a sweep that has not ended has picked.
@@ -240,7 +242,8 @@ impl<'a> Book<'a> {
         let entry = waiter.entry;
         let placed = entry.placing().map(|order| (order, self.size_of(entry, order)));
         let was_sure = self.is_sure_to_run(entry);
-        if waiter.ticket.side == Side::Buy && placed.is_some() && self.down.is_none() {
+        let rests = placed.is_some_and(|(order, _)| matches!(order.tif, Tif::Gtc | Tif::PostOnly));
+        if waiter.ticket.side == Side::Buy && rests && self.down.is_none() {
             self.last_bid_at = waiter.entered.time.max(self.last_bid_at);
         }
         let refusal = self.refuses_edit(entry);
@@ -266,13 +269,16 @@ impl<'a> Book<'a> {
             && obstacle != Some(true)
         {
             let (id, side) = (order.party.order, order.limit.side);
-            let priority = (side, rank(side, order.limit.price), self.now.step);
+            // An edit has the turn of its arrival only if it has waited in an outage (D16).
+            let is_dated = self.down.is_some() && (waiter.is_from_outage || !entry.is_end());
+            let step = if is_dated && entry.is_end() { waiter.entered.step } else { self.now.step };
+            let priority = (side, rank(side, order.limit.price), step);
             let (size, picked, spent) = (lots + counted, counted, counted);
             let is_sure = was_sure
                 && obstacle.is_none()
                 && !self.view.acts.get(&id).is_some_and(|it| it.is_contended());
             let date = order.date.max(if side == Side::Buy { self.last_bid_at } else { 0 });
-            let date = self.down.map_or(self.now.time, |_| date.min(self.now.time));
+            let date = if is_dated { date.min(self.now.time) } else { self.now.time };
             let entered = waiter.entered.step;
             let offer = Offer { order, priority, date, entered, size, picked, spent, is_sure };
             self.offers.insert(priority, offer);
@@ -411,8 +417,17 @@ impl<'a> Book<'a> {
                 let (entered, heard) = (self.now, self.heard);
                 let (has_turn, has_yielded, is_barred) =
                     (matches!(entry, Entry::Place { .. }), false, false);
-                let waiter =
-                    Waiter { ticket, entry, entered, heard, has_turn, has_yielded, is_barred };
+                let is_from_outage = self.down.is_some();
+                let waiter = Waiter {
+                    ticket,
+                    entry,
+                    entered,
+                    heard,
+                    has_turn,
+                    has_yielded,
+                    is_barred,
+                    is_from_outage,
+                };
                 self.waiters.insert(ticket, waiter);
             }
             Move::Bound { .. } => self.is_blind = true,
@@ -430,15 +445,17 @@ impl<'a> Book<'a> {
         }
     }
 
-    /// A plain order gives up its turn only for an offer of its owner's.
+    /// A plain order gives up its turn only for an offer that it would be refused for.
     fn note_wait(&mut self, ticket: Ticket, has_turn: bool) {
         let Some(order) = self.waiters.get(&ticket).and_then(|it| it.entry.placing()) else {
             return;
         };
-        let meets_own = self.within(Want::of(order)).any(|it| it.owner() == order.party.owner);
+        let is_refused_for =
+            |it: &Offer| it.owner() == order.party.owner || order.tif == Tif::PostOnly;
+        let may_yield = self.within(Want::of(order)).any(is_refused_for);
         let waiter = self.waiters.get_mut(&ticket).expect("it was just there");
-        waiter.has_turn = has_turn || !meets_own && !waiter.entry.is_end();
-        waiter.has_yielded |= !has_turn && meets_own;
+        waiter.has_turn = has_turn || !may_yield && !waiter.entry.is_end();
+        waiter.has_yielded |= !has_turn && may_yield;
     }
 
     /// The offers up to one turn that surely have lots left for `want` beside its `picks`, best first.

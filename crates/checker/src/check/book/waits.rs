@@ -7,6 +7,9 @@ use crate::entries::{Entry, Ticket};
 use crate::wire::{Key, Side};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// How long an edit that meets its owner's offer waits for an end of that offer to arrive (D8).
+const OTHER_QUOTE_MS: u64 = 250;
+
 fn owner_of(view: &View, entry: &Entry) -> Option<Key> {
     let of = |id| view.acts.get(&id).map(|it| it.request.owner);
     match *entry {
@@ -77,7 +80,7 @@ fn is_alone(entry: &Entry) -> bool {
 /// The commit by which its delay has passed, and its fence if it has one.
 fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
     let (view, entered) = (book.view, waiter.entered);
-    if !waiter.entry.is_end() {
+    if !waiter.entry.is_end() && !waiter.has_yielded {
         return entered.at.height;
     }
     let after = |ms| {
@@ -89,7 +92,9 @@ fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
     };
     let answered = view.steps.fence(entered.at, book.sender).map_or(u64::MAX, |it| it.known_by);
     let fence = answered.min(after(view.genesis.timings.fill_deadline_ms));
-    after(view.genesis.cancel_delay(book.market)).max(if waiter.ticket.side == Side::Sell {
+    let other_quote = if waiter.has_yielded { OTHER_QUOTE_MS } else { 0 };
+    let delay = view.genesis.cancel_delay(book.market).max(other_quote);
+    after(if waiter.entry.is_end() { delay } else { 0 }).max(if waiter.ticket.side == Side::Sell {
         fence
     } else {
         0
@@ -122,7 +127,14 @@ fn may_wait_for<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>) ->
             || book.within(*want).any(|offer| Some(offer.owner()) == owner)
             || want.limit.side != waiter.ticket.side && book.waiters.values().any(is_stop)
     };
-    owner == owner_of(book.view, other.entry)
+    // A book stays down until an edit from its outage rests, and looks at nothing new meanwhile (D16).
+    let keeps_book_down = book.down.is_some()
+        && other.entry.is_end()
+        && other.is_from_outage
+        && other.entered.step < waiter.entered.step
+        && theirs.iter().any(|it| crosses(&it));
+    keeps_book_down
+        || owner == owner_of(book.view, other.entry)
         || ours.iter().filter(|it| waiter.has_yielded || crosses(it)).any(meets_other)
         || waiter.entry.is_end() && theirs.iter().any(is_ended_under)
 }

@@ -92,6 +92,8 @@ pub struct Net {
     pub deaf: BTreeSet<GroupId>,
     /// Pairs of groups, the lower first, that do not hear each other.
     pub apart: BTreeSet<(GroupId, GroupId)>,
+    /// Groups that make no commit. What is sent to them waits.
+    pub paused: BTreeSet<GroupId>,
     pub rng: ChaCha8Rng,
     /// The first answer to each action, with its time.
     pub answers: HashMap<ActionId, (Millis, Record)>,
@@ -140,6 +142,7 @@ impl Net {
             cut: BTreeSet::new(),
             deaf: BTreeSet::new(),
             apart: BTreeSet::new(),
+            paused: BTreeSet::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             answers: HashMap::default(),
 
@@ -221,7 +224,8 @@ impl Net {
                 let Conditions { commit_ms, idle_ms, .. } = self.conditions;
                 let has_turn = |gap| (self.now + u64::from(id.0)).is_multiple_of(gap);
                 let is_busy = !group.inbox.is_empty();
-                if has_turn(commit_ms) && (is_busy || has_turn(idle_ms) && is_due()) {
+                let runs = has_turn(commit_ms) && !self.paused.contains(&id);
+                if runs && (is_busy || has_turn(idle_ms) && is_due()) {
                     self.commit(id);
                 }
             }

@@ -329,14 +329,15 @@ fn no_chain_of_edits_counts_a_pick_that_does_not_trade() {
 fn nor_does_an_edit_that_gives_up_on_a_later_fill_in_doubt() {
     let mut s = delaying((5, 2), FENCED);
     let old = s.rest(0, sell(100, 6));
-    let first = edit(&mut s, old, (sell(100, 6), Gtc), None);
+    let first = edit(&mut s, old, (sell(99, 6), Gtc), None);
     s.run_for(2);
     take(&mut s, Side::Sell, 1);
     s.run_for(6);
     s.deaf.insert(QUOTE);
     s.run_for(500);
-    take(&mut s, Side::Sell, 2);
-    let second = edit(&mut s, first, (sell(100, 6), Gtc), None);
+    // This has no claim, which would be given up with the first (F9).
+    s.place(1, buy(99, 2), Gtc);
+    let second = edit(&mut s, first, (sell(99, 6), Gtc), None);
     s.run_for(1_700);
     assert_eq!(s.closed(old), Some((CloseCause::Replaced, 0, 6)));
     s.cut.insert(QUOTE);

@@ -141,9 +141,10 @@ fn a_resting_bid_is_granted_only_at_its_price_and_within_its_size() {
     let mut liar = Liar::new();
     let [bid, other] = [Gtc, PostOnly].map(|tif| liar.bid(Order::new(buy(100, 5), tif)));
     assert_eq!(liar.sells(&[(bid, 100, 5), (other, 100, 2)]), [5, 2]);
-    for wrong in [(bid, 101, 1), (bid, 99, 1), (bid, 100, 6), (bid, 100, 0), (ask(7), 100, 1)] {
+    for wrong in [(bid, 101, 1), (bid, 99, 1), (bid, 100, 0), (ask(7), 100, 1)] {
         assert_eq!(liar.sells(&[wrong, (other, 100, 2)]), [2], "{wrong:?}");
     }
+    assert_eq!(liar.sells(&[(bid, 100, 6), (other, 100, 2)]), NONE);
     assert_eq!(liar.sells(&[(bid, 100, 3), (bid, 100, 3)]), NONE);
     let whole = liar.sell_to(FillKind::Whole, &[(bid, 100, 6), (other, 100, 2)]);
     assert_eq!(liar.granted(whole), NONE);

@@ -130,39 +130,23 @@ fn known_issue_a_failing_sweep_of_a_third_home_costs_a_seller_its_trade() {
     assert_eq!(s.outcome(sale), Ok(1), "the bid was there");
 }
 
+/// With an acknowledgement on its way as the cut begins, the edit's fence lapses before the book is down (F6).
 #[test]
 fn an_edit_in_a_cut_counts_no_picks_of_a_fill_that_then_aborts() {
-    let mut s = delaying(5, 500);
-    let old = s.rest(0, sell(100, 10));
-    // With no acknowledgement still on its way, the sender is out of reach as the edit's fence lapses (F6).
-    s.run_for(200);
-    s.deaf.insert(QUOTE);
-    let new = s.order(0, edit(old, sell(101, 10)));
-    s.run_for(500);
-    s.place(1, buy(100, 6), Ioc);
-    s.run_for(3_500);
-    s.deaf.clear();
-    s.finish();
-    assert!(matches!(s.answer(new), Record::Escrowed(it) if it.offer == Some(sell(101, 10))));
-    assert_eq!(s.trades, 0);
-}
-
-#[test]
-#[should_panic(expected = "the edit places nothing")]
-fn known_issue_an_edit_counts_such_picks_if_an_acknowledgement_was_on_its_way() {
-    let mut s = delaying(5, 500);
-    let old = s.rest(0, sell(100, 10));
-    s.deaf.insert(QUOTE);
-    let new = s.order(0, edit(old, sell(101, 10)));
-    s.run_for(500);
-    s.place(1, buy(100, 6), Ioc);
-    s.run_for(3_500);
-    s.deaf.clear();
-    s.finish();
-    assert_eq!(s.trades, 0);
-    let is_placed =
-        matches!(s.answer(new), Record::Escrowed(it) if it.offer == Some(sell(101, 10)));
-    assert!(is_placed, "the edit places nothing");
+    for quiet in [0, 200] {
+        let mut s = delaying(5, 500);
+        let old = s.rest(0, sell(100, 10));
+        s.run_for(quiet);
+        s.deaf.insert(QUOTE);
+        let new = s.order(0, edit(old, sell(101, 10)));
+        s.run_for(500);
+        s.place(1, buy(100, 6), Ioc);
+        s.run_for(3_500);
+        s.deaf.clear();
+        s.finish();
+        assert!(matches!(s.answer(new), Record::Escrowed(it) if it.offer == Some(sell(101, 10))));
+        assert_eq!(s.trades, 0);
+    }
 }
 
 /// The book sizes the first edit by picks whose fill then aborts. The sender ends the second alone.

@@ -105,6 +105,19 @@ fn a_post_only_edit_that_its_sender_has_given_up_leaves_no_bid_in_the_book() {
 }
 
 #[test]
+fn a_sweep_of_one_book_passes_no_older_offer_however_long_that_is_picked() {
+    let mut s = Script::new(4, 4);
+    let [first, _] = [0, 3].map(|trader| s.rest(trader, on(2, sell(100, 1))));
+    s.cut.insert(QUOTE);
+    s.sweep(1, &[(on(2, buy(100, 1)), &[]), (on(4, buy(100, 1)), &[])]);
+    s.run_for(200);
+    s.sweep(2, &[(on(2, buy(100, 1)), &[])]);
+    s.run_for(5_000);
+    s.finish();
+    assert_eq!(Vec::from_iter(s.settled(BASE).iter().map(|it| it.maker().order)), [first]);
+}
+
+#[test]
 #[should_panic(expected = "the later offer has traded first")]
 fn known_issue_a_sweep_passes_no_older_offer_at_its_price_that_a_failing_sweep_has_picked() {
     let made = |is_tied: bool| {

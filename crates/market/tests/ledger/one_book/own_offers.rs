@@ -95,6 +95,29 @@ fn a_maker_moves_both_quotes_past_its_own_spread_in_either_direction() {
     }
 }
 
+/// The two edits go through different groups. The one that crosses may be the first to arrive.
+#[test]
+fn so_it_does_whichever_edit_is_the_later() {
+    let moves = [Gtc, PostOnly].into_iter().flat_map(|tif| [(tif, 104), (tif, 94)]);
+    let waits = [0, 30, 300].into_iter().flat_map(|delay| [5, 20, 200].map(|lag| (delay, lag)));
+    for ((tif, bid), (delay, lag)) in moves.flat_map(|it| waits.clone().map(move |to| (it, to))) {
+        let mut s = Script::delaying((2, 1), delay);
+        let old = [s.rest(OWNER, buy(99, 1)), s.rest(OWNER, sell(100, 1))];
+        let mut edits = Vec::from_iter(old.into_iter().zip([buy(bid, 1), sell(bid + 1, 1)]));
+        edits.rotate_left(usize::from(bid < 99));
+        let ids = Vec::from_iter(edits.into_iter().map(|(old, limit)| {
+            let id = s.order(OWNER, Order { replaces: Some(old), ..Order::new(limit, tif) });
+            s.run_for(lag);
+            id
+        }));
+        s.run_for(delay + 30 - lag.min(delay));
+        assert!(ids.iter().all(|id| s.answers.contains_key(id)), "one waits for nothing");
+        s.finish();
+        let escrowed = [BASE, QUOTE].map(|group| s.holds(OWNER, group).1);
+        assert_eq!(escrowed, [10, bid], "{tif:?}, a delay of {delay} ms, {lag} ms apart");
+    }
+}
+
 #[test]
 fn a_key_that_is_granted_and_revoked_in_a_cut_leaves_nothing_for_the_keeper() {
     let mut s = script(5, 3);
