@@ -6,8 +6,8 @@
 
 **Cause.** Only a bid that arrived late showed an outage, and this one had come before.
 
-**Fix.** The sender says in its stream that it has saved a bid. A keeper that is 500 ms late for its line, and has had no entry for 2 s, does not wait for that word. The bid then rests. Its book stays down while it crosses the sweep's picks, or clearing the cross would go past those.
+**Fix.** The sender says in its stream that it has saved a bid. A keeper that is 500 ms late for its line or its streams, and has had no entry for 2 s, does not wait for that word. The bid then rests. Its book stays down while it crosses the sweep's picks, or clearing the cross would go past those.
 
-**Left.** A keeper that wakes less than 500 ms after the bid's wait has ended, and whose first commit lacks the sender's word. That is reasoned.
+**Left.** A keeper that owed no message as it stalled, wakes within 500 ms of the end of the bid's wait, and has not had the sender's word by then. That is reasoned.
 
 **Test.** `a_saved_bid_that_waits_for_a_sweep_as_its_keeper_stalls_gets_those_lots`, in `market`.

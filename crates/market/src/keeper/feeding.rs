@@ -106,7 +106,8 @@ impl Exchange {
         };
         let ahead = self.keeper.partners.iter().filter(is_ahead).map(|(sender, _)| *sender);
         self.cx.engine.defer(ahead.collect());
-        self.keeper.partners.values_mut().for_each(|partner| partner.notice_stall(self.cx.now));
+        let (due, now) = (self.cx.engine.next_timer(), self.cx.now);
+        self.keeper.partners.values_mut().for_each(|partner| partner.notice_stall(due, now));
         self.follow_through(out);
     }
 

@@ -106,10 +106,11 @@ impl Partner {
     }
 
     /// If this group has stalled while the sender's entries waited, that may have saved a bid which has come already.
-    pub fn notice_stall(&mut self, now: Millis) {
+    /// Its streams wanted a commit at `streams_due`.
+    pub fn notice_stall(&mut self, streams_due: Option<Millis>, now: Millis) {
         let is_late = |kept: &Kept| {
-            kept.book.waiters() > 0
-                && kept.book.next_timer().is_some_and(|time| time + RESEND_MS <= now)
+            let mut due = kept.book.next_timer().into_iter().chain(streams_due);
+            kept.book.waiters() > 0 && due.any(|time| time.saturating_add(RESEND_MS) <= now)
         };
         if self.heard_at + UNREACHABLE_MS <= now && self.books.values().any(is_late) {
             self.questions.heed_outage();

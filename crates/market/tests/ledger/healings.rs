@@ -210,7 +210,7 @@ fn a_bid_that_its_group_has_reduced_alone_stays_though_a_sale_had_picked_more_th
 fn a_saved_bid_that_waits_for_a_sweep_as_its_keeper_stalls_gets_those_lots() {
     for pause in [2_100, 3_000, 6_000] {
         let mut s = Script::new(4, 4);
-        let [ask, _] = [100, 101].map(|price| s.rest(OWNER, sell(price, 1)));
+        let ask = s.rest(OWNER, sell(100, 1));
         let far = s.genesis.find_market("A2/A3").unwrap().0;
         s.deaf.insert(GroupId(2));
         s.sweep(KEY, &[(buy(100, 1), &[]), (Limit { market: far, ..buy(100, 1) }, &[])]);
@@ -222,12 +222,16 @@ fn a_saved_bid_that_waits_for_a_sweep_as_its_keeper_stalls_gets_those_lots() {
         s.run_for(pause);
         s.paused.clear();
         s.deaf.remove(&BASE);
+        let is_saved = s.answers.contains_key(&bid);
+        assert!(is_saved || pause < 4_500);
+        s.place(OWNER, sell(101, 1), Gtc);
         s.run_for(1_000);
         s.deaf.clear();
         s.finish();
         let trades =
             Vec::from_iter(s.settled(BASE).iter().map(|it| [it.maker().order, it.taker().order]));
-        assert_eq!(trades, [[ask, bid]], "after a pause of {pause} ms");
+        let is_refused = !is_saved && s.outcome(bid) == Err(Reason::Contended);
+        assert!(is_refused || trades == [[ask, bid]], "after a pause of {pause} ms: {trades:?}");
     }
 }
 
