@@ -50,6 +50,7 @@ A resent packet counts as lost only when later bytes have been acknowledged and 
 - **Lost datagrams grew the window,** since a report only gives the newest number.
 - **Parcels cut to fit the window** were a third parity on a narrow line, which carried 59 to 75%. Whole parcels that leave bit by bit carry 79 to 86%.
 - **Smoother pacing made things worse.** It spread a full line's losses so evenly that parity mended them, and 14% were dropped. The limit of 8% brought that to 5.6%.
+- **A lull passed for a clean line.** While a group was cut off, its other links had little to say and went back to TCP, just before its backlog came. TCP must now carry 1 MiB with no loss, or lose nothing for 32 s.
 - A timer that was due at once was run again in the same turn, for ever.
 
 ## On a full line

@@ -16,7 +16,9 @@ const SURE: Duration = Duration::from_secs(2);
 const STRIKES: (u32, u32) = (2, 8);
 /// How long TCP must lose nothing to have the link back. That doubles while it keeps losing it again.
 const PROOF: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(32));
-/// Both start anew once the link has been on TCP for this long.
+/// Unless the longest of those has passed, it must also have carried this much, since a lull proves nothing.
+const PROOF_BYTES: u64 = 1 << 20;
+/// Both doublings start anew once the link has been on TCP for this long.
 const FORGIVEN: Duration = Duration::from_secs(60);
 /// TCP has its next trial after as long as the courier has served, within these.
 const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(32));
@@ -72,6 +74,8 @@ pub struct Choice {
     strikes: u32,
     struck_at: Instant,
     strikes_needed: u32,
+    /// What TCP had carried at its last loss, or when the way last changed.
+    clean_from: u64,
     proof: Duration,
 }
 
@@ -90,6 +94,7 @@ impl Choice {
             strikes: 0,
             struck_at: now,
             strikes_needed: STRIKES.0,
+            clean_from: 0,
             proof: PROOF.0,
         }
     }
@@ -118,7 +123,7 @@ impl Choice {
             _ => self.judge(tcp, own, now),
         };
         if std::mem::replace(&mut self.way, way) != way {
-            (self.way_since, self.strikes) = (now, 0);
+            (self.way_since, self.strikes, self.clean_from) = (now, 0, tcp.carried);
         }
         self.lap = Lap { since: now, tcp, own, behind: Duration::ZERO };
     }
@@ -133,7 +138,7 @@ impl Choice {
                 (self.strikes, self.struck_at) = (0, now);
             }
             self.strikes += 1;
-            (self.lost, self.lost_at) = (count.min(tcp.lost), now);
+            (self.lost, self.lost_at, self.clean_from) = (count.min(tcp.lost), now, tcp.carried);
         }
         if tcp.lost > self.lost {
             self.suspected.get_or_insert((tcp, now));
@@ -146,6 +151,7 @@ impl Choice {
         let carried = tcp.carried.saturating_sub(tcp_before.carried);
         let delivered = own.delivered - before.delivered;
         let is_late = behind >= (now - since) / 2;
+        let proof = if tcp.carried >= self.clean_from + PROOF_BYTES { self.proof } else { PROOF.1 };
         match self.way {
             Way::Stream if now >= self.way_since + FORGIVEN => {
                 (self.strikes_needed, self.proof) = (STRIKES.0, PROOF.0);
@@ -158,7 +164,7 @@ impl Choice {
             }
             Way::Both if !is_late && self.lost_at > since => Way::Datagrams,
             Way::Both
-                if now >= self.lost_at.max(self.way_since) + self.proof
+                if now >= self.lost_at.max(self.way_since) + proof
                     && self.suspected.is_none()
                     && carried >= delivered - delivered / 8 =>
             {

@@ -169,3 +169,12 @@ fn a_link_goes_back_to_plain_tcp_with_more_waiting_than_may_be_unreported() {
     world.assert_all_came_within(200);
     assert!(is_idle(&world));
 }
+
+#[test]
+fn a_lull_is_no_proof_that_a_line_has_stopped_losing_packets() {
+    let mut world = on_datagrams(20, BUSY);
+    world.run(20_000);
+    assert_eq!(world.sends_datagrams(), [true; 2]);
+    world.run(50_000);
+    assert!(is_idle(&world));
+}

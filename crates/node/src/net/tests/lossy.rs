@@ -96,7 +96,7 @@ fn a_link_that_loses_packets_changes_to_datagrams_and_back_and_loses_no_frame() 
         let deadline = Instant::now() + PATIENCE;
         while !done(a) {
             assert!(Instant::now() < deadline, "timed out");
-            a.send(1, &sent.to_be_bytes());
+            a.send(1, &sent.to_be_bytes().repeat(500));
             sent += 1;
             a.turn();
             b.turn();
@@ -113,7 +113,7 @@ fn a_link_that_loses_packets_changes_to_datagrams_and_back_and_loses_no_frame() 
     send_until(&mut a, &mut b, &|a| a.sends_by(Transport::Tcp));
 
     until(&mut [&mut a, &mut b], |hosts| hosts[1].heard.len() >= sent as usize);
-    assert!(b.heard.drain(..).eq((0..sent).map(|it| Frame(0, it.to_be_bytes().into()))));
+    assert!(b.heard.drain(..).eq((0..sent).map(|it| Frame(0, it.to_be_bytes().repeat(500)))));
 }
 
 #[test]
