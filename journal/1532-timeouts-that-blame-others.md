@@ -1,5 +1,7 @@
 # The timeouts that call a peer or group absent, slow or late
 
+[1840](1840-every-timeout-and-what-it-starts.md) has since followed each through the code, and corrects the last three tables.
+
 A timeout is dangerous if its remedy adds work where the lateness came from, since the next then fires too. This lists each, what it starts, and what stops that from spreading. The first table was measured ([1530](1530-slow-is-not-out-of-reach.md), [1531](1531-appeals-wait-for-the-slow.md)). The others are from reading the code's constants and the manual. **Bold** marks those that can still make others fire.
 
 ## Between ledgers
