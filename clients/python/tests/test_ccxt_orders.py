@@ -314,3 +314,15 @@ async def test_a_watched_ticker_catches_up_with_a_burst_of_trades(exchange: Any)
         volume = (await taker.fetch_ticker(MARKET))["baseVolume"]
         while ticker["baseVolume"] != volume:
             ticker = await maker.watch_ticker(MARKET)
+
+
+async def test_a_watched_ticker_has_a_high_with_the_days_first_trade(exchange: Any) -> None:
+    maker, taker, market = await exchange(), await exchange(), "GOLD/BTC"
+    await maker.create_order(market, "limit", "sell", 1, 0.05)
+    await taker.load_markets()
+    assert (await maker.watch_ticker(market))["last"] is None
+    await taker.create_order(market, "limit", "buy", 1, 0.05)
+    async with asyncio.timeout(30):
+        while (ticker := await maker.watch_ticker(market))["last"] is None:
+            pass
+    assert [ticker[it] for it in ("last", "open", "high", "low")] == [0.05] * 4

@@ -72,14 +72,16 @@ class Watches(Calls):
     async def _after_trades(self, daily: Ticker, began: Instant) -> AsyncGenerator[Ticker, None]:
         """The prices follow each trade, and the day's sums are read once a second at most.
 
-        With no trades they are read each minute, since old ones leave the day.
+        With no trades they are read each minute, since old ones leave the day. The day's first
+        trade has them read at once, since there are none yet for its price to join.
         """
         read, is_behind, newest = began, False, 0
         streams = [self._client.watch_trades(daily.symbol, began=began), _no_trades()]
         async with aclosing(merged(streams)) as batches:
             async for trades in batches:
                 before, is_behind = daily, is_behind or bool(trades)
-                if not read.is_within(1000 if is_behind else 60_000):
+                is_first = bool(trades) and daily.day is None
+                if is_first or not read.is_within(1000 if is_behind else 60_000):
                     daily, read, is_behind = await self._daily(daily.symbol), Instant.now(), False
                 for trade in trades:
                     # A read has every trade before it, and an older one may settle later.
