@@ -8,7 +8,7 @@
 | Python's `test_a_watch_tells_the_ends_of_old_orders_that_its_first_read_missed` timed out. | It passed 19 times, most of them on starved cores. |
 | In `a_pass_goes_by_the_networks_time_or_says_that_it_does_not`, the command printed nothing. | 1,200 more such commands worked. The test now shows the exit status and the error. |
 | The store's test that a file is packed to under half failed once. | The packer runs at idle priority, and may have outlasted a stop's 5 s. |
-| In `every_way_of_taking_back_reaches_its_group_with_no_lease`, commands succeeded that must fail while two of BTC's members are stopped. | It passed when run alone. |
+| In `every_way_of_taking_back_reaches_its_group_with_no_lease`, commands succeeded that must fail while two of BTC's members are stopped. | It passed when run alone. It now [waits until they have stopped](../1842-tests-that-failed-under-load.md). |
 
 The first has since been [explained](ops-retention-frees-no-space.md): a checkpoint had raised the reserve.
 

@@ -133,6 +133,19 @@ impl Network {
         serde_json::from_str(&self.ok(arguments)).unwrap()
     }
 
+    /// The groups, if `status` finds nothing wrong with them. Slow disks are this machine's, and not theirs.
+    fn sound_groups(&self, flags: &str) -> Result<Value, String> {
+        let result = self.run(format!("status --json {flags}").trim_end());
+        let (Ok(text) | Err(text)) = result.clone();
+        let printed = serde_json::Deserializer::from_str(&text).into_iter::<Value>().next();
+        let Some(Ok(groups)) = printed else { return Err(text) };
+        let each = groups.as_array().unwrap().iter().map(|it| it["troubles"].as_array().unwrap());
+        let troubles = Vec::from_iter(each.flatten().flat_map(Value::as_str));
+        assert_eq!(result.is_ok(), troubles.is_empty(), "{text}");
+        let is_sound = troubles.iter().all(|it| it.starts_with("it is slow, since the disks of"));
+        if is_sound { Ok(groups) } else { Err(text) }
+    }
+
     /// Starts a peer after the shell command `before`, which may set `allow` to a flag, and `within` to
     /// a command that runs it.
     fn start(&mut self, name: &str, before: &str) {
@@ -152,7 +165,7 @@ impl Network {
 
     fn await_ready(&self, ready: [u64; 2]) -> Value {
         eventually("members to be ready", || {
-            let groups: Value = serde_json::from_str(&self.run("status --json").ok()?).ok()?;
+            let groups = self.sound_groups("").ok()?;
             (0..2).all(|group| groups[group]["ready"] == ready[group]).then_some(groups)
         })
     }

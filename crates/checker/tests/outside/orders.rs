@@ -5,7 +5,8 @@ use harbourline_checker::entries::{Ending, Replies, Ruling, Word};
 use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{Call, Event, Outage, Reply};
 use harbourline_checker::signing::action_id;
-use harbourline_checker::wire::{Action, Bytes, Cause, Message, Reason, Record};
+use harbourline_checker::wire::{Action, Bytes, Cause, Key, Message, Reason, Record, Request};
+use std::collections::HashMap;
 
 #[test]
 fn a_lost_receipt_or_a_dropped_offer_is_caught() {
@@ -51,7 +52,8 @@ fn an_order_by_a_revoked_key_is_caught() {
 
 #[test]
 fn a_switch_that_fires_early_or_late_is_caught() {
-    let fired = |edit: fn(&mut Certified)| {
+    let due_times = due_times();
+    let fired = |edit: &dyn Fn(&mut Certified)| {
         let mut forgery = Forgery::new();
         let by_switch = |it: &&mut Certified| {
             matches!(it.record, Record::Closed { cause: Cause::DeadMansSwitch, .. })
@@ -59,8 +61,31 @@ fn a_switch_that_fires_early_or_late_is_caught() {
         forgery.lists().flatten().filter(by_switch).for_each(edit);
         forgery.breaks("the switch fires") && forgery.breaks("a session's switch fires")
     };
-    assert!(fired(|it| it.time -= 500));
-    assert!(fired(|it| it.at.height += 1_000_000));
+    assert!(fired(&|it| {
+        let Record::Closed { order, owner, .. } = it.record else { unreachable!() };
+        let own = due_times.iter().filter(|(whose, _)| *whose == (owner, order.group));
+        it.time = own.map(|(_, due)| *due).filter(|due| *due <= it.time).max().unwrap() - 1;
+    }));
+    assert!(fired(&|it| it.at.height += 1_000_000));
+}
+
+/// When each switch that was set was due, with its owner and group.
+fn due_times() -> Vec<((Key, u16), u64)> {
+    let mut forgery = Forgery::new();
+    let set_at = HashMap::<_, _>::from_iter(forgery.answers().filter_map(|it| match it.record {
+        Record::Acknowledged { id, .. } => Some((id, it.time)),
+        _ => None,
+    }));
+    let due_time = |request: &mut Request| {
+        let id = action_id(request);
+        let due = match request.actions[0].1 {
+            Action::CancelAllAfter { after_ms } => set_at.get(&id)? + after_ms?,
+            Action::CancelSessionAt { at } => at,
+            _ => return None,
+        };
+        Some(((request.owner, id.group), due))
+    };
+    forgery.requests().filter_map(due_time).collect()
 }
 
 #[test]

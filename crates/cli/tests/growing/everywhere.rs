@@ -22,7 +22,14 @@ impl Network {
     fn signal_btc(&self, signal: &str) {
         for (_, peer) in self.running.iter().filter(|it| it.0.starts_with("BTC")).take(2) {
             let kill = format!("kill -{signal} {}", peer.id());
-            Command::new("sh").args(["-c", &kill]).status().unwrap();
+            assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+            // One thread takes the signal. Until that one gets a core, the others work on.
+            eventually("each thread to obey", || {
+                let threads = fs::read_dir(format!("/proc/{}/task", peer.id())).unwrap().flatten();
+                let mut states =
+                    threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+                states.all(|it| it.contains("State:\tT") == (signal == "STOP")).then_some(())
+            });
         }
     }
 }

@@ -52,7 +52,8 @@ impl Network {
 
     pub(crate) fn await_groups(&self, count: usize) {
         eventually("every group to be ready", || {
-            let groups: Vec<Value> = serde_json::from_str(&self.run("status --json").ok()?).ok()?;
+            let groups = self.sound_groups("").ok()?;
+            let groups = groups.as_array()?;
             (groups.len() == count && groups.iter().all(|it| it["ready"] == 4)).then_some(())
         });
     }
@@ -106,7 +107,7 @@ impl Network {
 
     /// Stops every peer, and audits their disks.
     pub(crate) fn audit_disks(&mut self, numbers: &[usize]) -> String {
-        let groups = self.json("status --json");
+        let groups = self.sound_groups("").unwrap();
         fs::create_dir(self.path("peers")).unwrap();
         for name in
             Vec::from_iter(self.running.iter().map(|it| it.0.clone()).filter(|it| it != "fix"))
@@ -155,7 +156,7 @@ fn an_asset_joins_trades_replaces_a_member_and_is_delisted() {
     bot.send("35=D|11=a|55=TIN/EUR|54=1|60=20270101-00:00:00|38=2|40=2|44=20|59=3");
     bot.until("150=F|39=2|55=TIN/EUR");
 
-    let seats = network.json("status --json")[2]["peers"].clone();
+    let seats = network.sound_groups("").unwrap()[2]["peers"].clone();
     let seat = seats.as_array().unwrap().iter().position(|it| it["firm"] == "firm-3").unwrap();
     network.new_member("TIN-4", 14);
     network.ok(&format!(
@@ -196,7 +197,7 @@ fn status_finds_an_added_group_whose_first_members_have_all_gone() {
     for old in 0..4 {
         network.await_groups(3);
         let (seats, firm) =
-            (network.json("status --json")[2]["peers"].take(), format!("firm-{old}"));
+            (network.sound_groups("").unwrap()[2]["peers"].take(), format!("firm-{old}"));
         let seat = seats.as_array().unwrap().iter().position(|it| it["firm"] == firm).unwrap();
         let (new, seat) = (format!("TIN-{}", old + 4), format!("--seat TIN/{seat}"));
         network.new_member(&new, 14 + old);
@@ -210,7 +211,7 @@ fn status_finds_an_added_group_whose_first_members_have_all_gone() {
         network.stop(&format!("TIN-{old}"), "KILL");
     }
     network.await_groups(3);
-    assert_eq!(network.json(&format!("status --json {}", network.afresh()))[2]["epoch"], 4);
+    assert_eq!(network.sound_groups(&network.afresh()).unwrap()[2]["epoch"], 4);
 }
 
 #[test]

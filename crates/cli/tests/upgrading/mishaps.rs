@@ -84,7 +84,7 @@ fn a_split_of_the_founders_in_the_last_format_ends_with_the_upgrade() {
 fn beside_a_member_that_is_down_no_seat_goes_to_a_peer_of_another_format() {
     let mut network = Network::found_with(17933, "test_network = true");
     network.start_all();
-    let seats = network.json("status --json")[0]["peers"].take();
+    let seats = network.sound_groups("").unwrap()[0]["peers"].take();
     let seat = seats.as_array().unwrap().iter().position(|it| it["firm"] == "firm-1").unwrap();
     network.stop("BTC-3", "KILL");
     network.new_member("BTC-4", 14);
