@@ -33,6 +33,7 @@ fn status_fails_and_names_a_partition_slow_disks_and_wrong_clocks_until_they_end
     let text = network.await_trouble(&["BTC: it is slow, since the disks of BTC/"]);
     assert!(text.contains(": its disk takes ") && text.contains(" ms to sync"), "{text}");
     network.inject(btc, Fault::SlowSyncs { ms: 0 });
+    eventually("the disks to be quick again", || network.run("status").ok());
     network.await_ready([4, 4]);
 
     let others = Vec::from_iter((4..8).map(PeerId));
