@@ -20,7 +20,7 @@ The other changes are stricter, or follow D8. Above all, a fault now excuses onl
 
 ## What the two records showed
 
-- **An expired bid was in a book read.** An edit's ruling came back 1.4 s after its expiry, since the keeper was paused. It was answered as placed, was in that commit's book, and closed in the next. By reading, `place_as_sized` ends it, but the mark up to which expired offers have left the depth is already past it. It showed once.
+- **An expired bid was in a book read.** An edit's ruling came back 1.4 s after its expiry, since the keeper was paused. It was answered as placed, was in that commit's book, and closed in the next. By reading, `place_as_sized` ends it, but the mark up to which expired offers have left the depth is already past it. It showed once. This and the third excuse above went to those who were mending the ledger's edits.
 - **One flag was false,** and its check is corrected. An edit to 3 lots was `already_filled`, where the edit that it replaced still waited and had traded nothing. The offer before that had traded 5, and an edit counts what earlier orders traded.
 
 ## Three changes that pass with no change to the product
