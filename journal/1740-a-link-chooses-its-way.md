@@ -66,6 +66,24 @@ Mbit/s over 60 s at 80 ms, for endless flows over real sockets (`trials/lossy-li
 
 The fairness comes from leaving, and not from the window.
 
+## The scripts
+
+They ran on four cores that compilers shared, and three of them need more than that gave.
+
+| Script | Before | After | With `--control` |
+|---|---|---|---|
+| A longer route | 98% of takers failed | Passes: 0 to 0.8%, in three runs | Passes |
+| Limited UDP | 19% of the earlier trade | Passes: 128%. A later run was too starved to start. | Passes |
+| A NAT that keeps ports | 14 of 38 ends on TCP | Passes: none of 30, and none of 34 | Passes |
+| 1% of loss at a quarter of capacity | not run | Passes: none failed | Passes |
+| A healed lossy link | 13.8 s, with 3 commits | **Fails its 10 s:** 10.5 to 17.6 s, with 31 to 84 commits | Fails: 10.1 s |
+| The same at half of its rate | 12.4 s, with 4 commits | Passes: 5.1 s, the worst of four cuts | not run |
+| Five short losses | 27% failed | **Fails:** 15% | Fails: 21% |
+| The same at 8,000 a second | 3.4% failed; 1,536 ms | None failed; 828 ms, where it allows 800 | Passes: 765 ms |
+| Reordering | Too busy to tell | Too busy to tell | not run |
+
+At half of its rate the last passes with the old program too, so only the test on the made-up line shows that fix.
+
 ## What is left
 
 - **A trial cannot show what TCP would do alone on a full line with a short queue.** There the datagrams' bursts keep TCP's window small, and an endless flow gets 44 Mbit/s where TCP gets 77. It got 46 before.

@@ -12,4 +12,6 @@
 
 **The fix** is in [1740](../1740-a-link-chooses-its-way.md). Losses and the window follow RFC 9002 and RFC 9438, above the parity. A link takes a courier after two losses, tries both ways at once before each change, and goes back to plain TCP. An earlier fix of the first row, which added a quarter to the window in each clear round trip, is gone.
 
+The scripts of the first and fourth rows [need a quieter machine](../1740-a-link-chooses-its-way.md#the-scripts) than the fix was tried on, and have not been seen to pass.
+
 **What it costs.** A trial sends bytes twice for a second or more. A lossy link gets its courier one loss later. The couriers of formats 7 and 8 differ, so during an upgrade links between the two are plain TCP, even if they lose packets. Datagrams alone on a full line drop up to 3% where they dropped under 2%, so `a_sender_fills_a_narrow_line_and_yields_to_it` allows that, and asks for 80% of the line in place of 70%.
