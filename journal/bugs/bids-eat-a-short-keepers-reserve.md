@@ -14,6 +14,8 @@ The check is made when the action arrives, and not in `book_admits`. An edit of 
 
 **What it costs.** A new reply and a new word of a member's, both in format 8. While a keeper is short, its markets take no new resting bids, and a bid for an ask that the sender has yet to hear of is refused.
 
-**What still writes to a short group.** Takes, and what they leave resting. That includes a bid that crosses and then gets nothing, such as a fok that is too large, and a sweep that fails. A short quote group is also still told each new best ask, at most once a commit for each market. None of these was measured.
+**What still writes to a short group.** Takes, and what they leave resting. That includes a bid that crosses and then gets nothing, such as a fok that is too large, and a sweep that fails. A short quote group is also still told each new best ask, at most once a commit for each market.
 
-**Test.** `a_keeper_that_is_short_of_space_is_sent_no_bid_that_takes_nothing`.
+**Found again** with `ledger9-failing-bids-eat-a-short-keepers-reserve`: such foks, or bids that met their owner's ask, stopped two members. So once a member has used half its reserve, the keeper tells its senders that it has no asks, and they refuse every bid ([1820](../1820-what-a-flood-may-cost.md)). A sweep's home now checks the bids that it pays for in the same way. One whose home is a third group still gets through.
+
+**Test.** `a_keeper_that_is_short_of_space_is_sent_no_bid_that_takes_nothing` and `the_last_half_of_a_reserve_is_spent_on_no_bid_and_no_strangers_cancel`.

@@ -537,6 +537,7 @@ fn records() -> Vec<Record> {
             reads: Spans(vec![(1, 2), (7, 1)]),
             requests: Spans(vec![(4, 2)]),
             until: TIME,
+            unpaid: 0,
         })),
         Record::Trickled { id, from: owner, to: party(1, 0).owner, amount: 1 },
         Record::Pooled { owner, transfers: 300, amount: 301 },

@@ -22,6 +22,7 @@ pub fn open(
         key: Some(key),
         history_retention: config.history_retention_mb.map(bytes),
         history_archive: config.history_archive.clone().map(archive),
+        reserve: config.disk_reserve_mb.map(bytes),
         is_genuine: is_genuine(genesis.clone(), peer.group()),
         is_busy: true,
         ..Options::new(config.data_dir.clone(), *genesis.id(), peer)
@@ -37,7 +38,7 @@ pub fn open(
         );
     }
     let report = move |space| readings.send(event(DiskReply::Space(space)));
-    space::watch(config.data_dir.clone(), config.disk_reserve_mb.map(bytes), report)?;
+    space::watch(config.data_dir.clone(), options.reserve, report)?;
     Ok((store, recovered))
 }
 

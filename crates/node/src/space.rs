@@ -15,9 +15,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// The rate of filling is measured over the last hour, and not before this many seconds have passed.
 const WINDOW: usize = 3600;
 const LEAST_WINDOW: usize = 10;
-/// The default reserve is a quarter of the file system, up to this much.
-const RESERVE: u64 = 1 << 30;
-/// And a quarter of its inodes, up to this many.
+/// The reserve of inodes is a quarter of the file system's, up to this many.
 const RESERVE_INODES: u64 = 1024;
 /// With less than a day left the log says so, at most once in this many seconds. Checkpoints come and
 /// go, so a shorter window proves little.
@@ -75,7 +73,7 @@ struct Gauge {
 
 impl Gauge {
     fn read(&mut self, Sample { bytes, inodes, checkpoint }: Sample) -> Space {
-        let reserve = self.reserve.unwrap_or(RESERVE.min(bytes.total / 4)) + 2 * checkpoint;
+        let reserve = bytes.reserve(self.reserve) + 2 * checkpoint;
         // A file system that gives no size, as ramfs does, gives no free space either.
         let reserve = if bytes.total == 0 { 0 } else { reserve };
         let left = [

@@ -6,21 +6,29 @@ use crate::history::repair::Found;
 use crate::peer::Peer;
 use harbourline_replica::Urgency;
 use harbourline_types::{
-    Approval, Disclosure, Height, Input, Kinship, Membership, Micros, SecretKey, group_of,
+    ActionId, Approval, Disclosure, Height, Input, Kinship, Membership, Micros, Query, Read,
+    SecretKey, Shortage, group_of,
 };
 use std::collections::BTreeMap;
 
 /// How soon a member says again what its ledger still waits for. A ledger that has been at
 /// work for as long is asked to pause between two commits.
 const AGAIN: Micros = 1_000_000;
+/// History keeps a request that passes for about so long, so there is nothing to gain sooner (K9).
+const MAKE_ROOM_EVERY: Micros = 30_000_000;
+/// A ledger that remembers more may hold a flood, so its checkpoint might not fit. Either it soon
+/// forgets them, or its log grows and brings a checkpoint in the usual way.
+const FEW_ACTIONS: u64 = 10_000;
 
 pub struct Duties {
     pub key: SecretKey,
     pub disclosure: Disclosure,
     /// The ledger's revision, this member's readiness and its group's lack of space when it last looked, and
     /// when that was.
-    seen: Option<(u64, bool, bool)>,
+    seen: Option<(u64, bool, Shortage)>,
     looked_at: Micros,
+    /// While its group is short of space, when it next tries to make room.
+    makes_room_at: Option<Micros>,
     again_at: Option<Micros>,
     pub awaits_ledger: bool,
     /// When it last looked up each height that the ledger asks about.
@@ -34,6 +42,7 @@ impl Duties {
             disclosure,
             seen: None,
             looked_at: 0,
+            makes_room_at: None,
             again_at: None,
             awaits_ledger: false,
             searched: BTreeMap::new(),
@@ -46,13 +55,15 @@ impl Duties {
     }
 
     pub fn next_wake(&self) -> Option<Micros> {
-        self.again_at.filter(|_| !self.awaits_ledger)
+        self.again_at.into_iter().chain(self.makes_room_at).min().filter(|_| !self.awaits_ledger)
     }
 }
 
 impl Peer {
     pub(crate) fn do_duties(&mut self) {
         let now = self.cx.now.monotonic;
+        let shortage = self.shortage();
+        self.make_room(shortage);
         let is_due = self.duties.again_at.is_some_and(|at| at <= now);
         let can_wait = !is_due && !self.shared.admission.lease_wait.has_any();
         if self.member.replica.is_executing() && can_wait && now < self.duties.looked_at + AGAIN {
@@ -66,7 +77,8 @@ impl Peer {
         let (replica, wait) = (&self.member.replica, &mut self.shared.admission.lease_wait);
         let (ledger, is_active) = (replica.machine(), replica.is_caught_up());
         wait.begins_at(ledger.members().unsure_from(&self.cx.genesis, replica.group_time()));
-        let seen = Some((ledger.members().revision(), is_active, self.member.must_save_space(now)));
+        let seen = Some((ledger.members().revision(), is_active, shortage));
+        self.member.disk.shortage = ledger.members().shortage();
         drop(ledger);
         if std::mem::replace(&mut self.duties.seen, seen) == seen && !is_due {
             return;
@@ -81,6 +93,30 @@ impl Peer {
         }
         let has_more = is_active && (self.order_duties() | self.search_headers());
         self.duties.again_at = has_more.then_some(now + AGAIN);
+    }
+
+    fn shortage(&self) -> Shortage {
+        self.member.disk.word(self.member.must_save_space(self.cx.now.monotonic))
+    }
+
+    /// History, the ledger and the log drop a flood only by later commits and checkpoints, and a group
+    /// that refuses orders might make none (K6).
+    fn make_room(&mut self, shortage: Shortage) {
+        let now = self.cx.now.monotonic;
+        if shortage == Shortage::None {
+            self.duties.makes_room_at = None;
+        } else if *self.duties.makes_room_at.get_or_insert(now + MAKE_ROOM_EVERY) <= now {
+            self.duties.makes_room_at = Some(now + MAKE_ROOM_EVERY);
+            let (group, time) = (self.cx.id.group(), self.member.replica.group_time());
+            let id = ActionId::new(group, time, &self.duties.key.public(), now);
+            let replica = &mut self.member.replica;
+            if !replica.is_executing()
+                && replica.machine().counts().remembered_actions <= FEW_ACTIONS
+            {
+                replica.ask_for_checkpoint();
+            }
+            self.order_own(Input::Read(Read { id, query: Query::Health }));
+        }
     }
 
     /// As [`crate::Status::candidates_wait_ms`].
@@ -105,7 +141,7 @@ impl Peer {
         let words = words.chain(members.calls_roll().then_some(present));
         let own = Some(&self.duties.disclosure).filter(|own| *own != members.disclosures().of(by));
         let words = words.chain(own.cloned().map(Membership::Disclosure));
-        let must_save = self.member.must_save_space(self.cx.now.monotonic);
+        let must_save = self.shortage();
         let is_news = members.must_save_space[by.index()] != must_save;
         let words = words.chain(is_news.then_some(Membership::MustSaveSpace(must_save)));
         let (upgrade, staged) = (ledger.upgrade(), self.time_to_upgrade());

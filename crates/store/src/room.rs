@@ -24,6 +24,11 @@ impl Room {
         (self.total > 0).then_some(self.free)
     }
 
+    /// The bytes to keep free: those `chosen`, or a quarter of the file system, up to 1 GiB.
+    pub fn reserve(self, chosen: Option<u64>) -> u64 {
+        chosen.unwrap_or((self.total / 4).min(1 << 30))
+    }
+
     /// Whether `amount` may fit. Where nothing tells, the write will.
     pub fn may_hold(self, amount: u64) -> bool {
         self.left().is_none_or(|free| amount <= free)

@@ -40,6 +40,8 @@ pub struct Options {
     /// Bytes of history to keep; `None` keeps all.
     pub history_retention: Option<u64>,
     pub history_archive: Option<Archive>,
+    /// The operator's reserve of disk space, in place of the default.
+    pub reserve: Option<u64>,
     /// Tells this group's history from a file that has strayed here.
     pub is_genuine: IsGenuine,
     /// What holds until the first [`Store::set_busy`].
@@ -58,6 +60,7 @@ impl Options {
             key,
             history_retention,
             history_archive,
+            reserve: None,
             is_genuine,
             is_busy: false,
         }
@@ -248,7 +251,8 @@ fn recover(options: &Options, claim: &mut Claim) -> Result<(Checkpoints, Log, Hi
         tracing::warn!(%error, "could not set another group's history aside");
     }
     // On a full disk, the retention and the archive make room for the log's new files.
-    let history = History::open(data, options.history_retention)?;
+    let mut history = History::open(data, options.history_retention)?;
+    history.keep_free(crate::Room::at(data).map_or(0, |[bytes, _]| bytes.reserve(options.reserve)));
     let history = Scrubber::make_room(history, is_own, archive);
     let (log, segments) = log.open(claim)?;
     claim.settle(data)?;

@@ -166,11 +166,17 @@ impl Upgrade {
     }
 }
 
-/// The signed export with which the directory began this format, if it has upgraded.
+/// The signed export with which the directory began this format, if it has upgraded. One that cannot be
+/// read is empty, so rows that rest on it are fetched again.
 pub(crate) fn began_with(data: &Path) -> Result<Option<Bytes>> {
     let path = data.join(BEGAN_WITH);
-    match fs::read(&path) {
+    let has_failed = |read: &std::io::Result<_>| read.as_ref().is_err_and(files::is_unreadable);
+    match crate::unread::patiently(|| fs::read(&path), has_failed) {
         Ok(bytes) => Ok(Some(bytes.into())),
+        Err(error) if files::is_unreadable(&error) => {
+            tracing::warn!(%error, file = %path.display(), "the peer goes on without a file");
+            Ok(Some(Bytes::new()))
+        }
         Err(error) => files::unless_gone(error).map(|()| None).at(&path),
     }
 }

@@ -107,6 +107,11 @@ impl Output {
         self.passing.until = self.passing.until.max(until);
     }
 
+    /// Notes that an owner with no funds makes history keep about so many bytes.
+    pub fn note_unpaid(&mut self, bytes: u32) {
+        self.passing.unpaid = self.passing.unpaid.saturating_add(bytes);
+    }
+
     /// Whether history may drop the record at this `index`.
     pub fn is_passing(&self, index: u32) -> bool {
         self.passing.contains(index)

@@ -66,12 +66,15 @@ impl Exchange {
             self.follow_through(out);
         }
         let records = &out.records()[first_record..];
+        if !self.is_unpaid(request, records) {
+            return;
+        }
         if (!sets_lasting_switch || !records.iter().any(is_acknowledgement))
-            && self.is_idle(request, records)
+            && Self::is_idle(request, records)
         {
             self.let_pass(first_record, request.admit_by, out);
         } else if skipped.len() < request.actions.len() {
-            self.use_free_history(signed);
+            self.use_free_history(signed, out);
         }
     }
 
@@ -252,7 +255,7 @@ impl Exchange {
     }
 
     /// Whether history may drop the `records` of `request`: they answer all of it and change nothing.
-    fn is_idle(&self, request: &Request, records: &[Record]) -> bool {
+    fn is_idle(request: &Request, records: &[Record]) -> bool {
         let changes_nothing = |record: &Record| {
             matches!(
                 record,
@@ -268,7 +271,6 @@ impl Exchange {
         };
         records.iter().all(changes_nothing)
             && records.iter().any(|record| !matches!(record, Record::Skipped { .. }))
-            && !self.is_paid_for(request)
             && records.iter().filter_map(Record::subject).eq(request.identified().map(|it| it.0))
     }
 

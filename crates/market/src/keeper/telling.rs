@@ -4,7 +4,7 @@ use super::partner::Partner;
 use crate::context::Context;
 use crate::exchange::Exchange;
 use harbourline_types::book::{Ran, Replies, Reply, in_parts};
-use harbourline_types::{GroupId, Millis, Output, Reason, Record, Side};
+use harbourline_types::{GroupId, Millis, Output, Reason, Record, Shortage, Side};
 
 impl Partner {
     fn record_moves(&mut self, out: &mut Output) {
@@ -15,9 +15,10 @@ impl Partner {
         }
     }
 
-    fn tell_best_asks(&mut self) {
+    /// In a grave shortage it shows none, so that its senders take no more bids at all (D24).
+    fn tell_best_asks(&mut self, shortage: Shortage) {
         for (market, kept) in &mut self.books {
-            let best = kept.book.best(Side::Sell);
+            let best = kept.book.best(Side::Sell).filter(|_| shortage != Shortage::Grave);
             if std::mem::replace(&mut kept.best_ask, best) != best {
                 self.replies.push(Reply::BestAsk(*market, best));
             }
@@ -30,7 +31,7 @@ impl Partner {
         &mut self,
         cx: &mut Context,
         to: GroupId,
-        is_short: bool,
+        shortage: Shortage,
         out: &mut Output,
     ) -> Option<Millis> {
         let verdict = cx.engine.admits(to, cx.now);
@@ -39,7 +40,8 @@ impl Partner {
         let question = self.questions.ask(can_trade, cx.now, cx.genesis.timings.longest_fence_ms());
         let question = question.filter(|_| is_in_reach);
         if is_in_reach {
-            self.tell_best_asks();
+            self.tell_best_asks(shortage);
+            let is_short = shortage != Shortage::None;
             if std::mem::replace(&mut self.told_short, is_short) != is_short {
                 self.replies.push(Reply::ShortOfSpace(is_short));
             }
@@ -58,11 +60,11 @@ impl Partner {
 
 impl Exchange {
     pub(crate) fn send_replies(&mut self, out: &mut Output) {
-        let is_short = self.members.is_short_of_space();
+        let shortage = self.members.shortage();
         let timers = self.keeper.partners.iter_mut().filter_map(|(sender, partner)| {
             partner.work = 0;
             partner.record_moves(out);
-            partner.send_replies(&mut self.cx, *sender, is_short, out)
+            partner.send_replies(&mut self.cx, *sender, shortage, out)
         });
         (self.keeper.wake_at, self.keeper.work) = (timers.min(), 0);
     }

@@ -15,8 +15,8 @@ use election::Election;
 use gap::Gap;
 use harbourline_types::{
     Approval, Candidate, Candidates, Digest, Extract, Genesis, GroupId, Handover, Height, Kinship,
-    Membership, Millis, Output, Reading, Replacement, Roster, SEATS, Seat, SignedHeader, Warrant,
-    codec, group_of, lineage_digest,
+    Membership, Millis, Output, Reading, Replacement, Roster, SEATS, Seat, Shortage, SignedHeader,
+    Warrant, codec, group_of, lineage_digest,
 };
 use inquiries::Inquiries;
 use lease::Lease;
@@ -41,7 +41,7 @@ pub struct Members {
     revision: u64,
     disclosures: Disclosures,
     /// Each member's last word on whether the group must. An upgrade carries none, since each gives it again.
-    pub must_save_space: [bool; SEATS],
+    pub must_save_space: [Shortage; SEATS],
     /// Of the last handover, once they are sent.
     tidings: Option<Tidings>,
     /// Whether they are unheard, and bar any choice.
@@ -66,9 +66,14 @@ impl Members {
         &self.disclosures
     }
 
-    /// One member's word is not enough, or a liar could stop all bids.
-    pub(crate) fn is_short_of_space(&self) -> bool {
-        self.must_save_space.iter().filter(|word| **word).count() >= 2
+    /// One member's word is not enough, or a liar could stop all bids. Once the group is short, it
+    /// cannot do without any more of them, so one full disk is grave.
+    pub fn shortage(&self) -> Shortage {
+        match self.must_save_space.iter().filter(|word| **word != Shortage::None).count() {
+            0 | 1 => Shortage::None,
+            _ if self.must_save_space.contains(&Shortage::Grave) => Shortage::Grave,
+            _ => Shortage::Short,
+        }
     }
 
     pub fn candidates(&self) -> Candidates {

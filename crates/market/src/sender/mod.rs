@@ -15,7 +15,7 @@ use crate::actions::Verdict;
 use crate::exchange::Exchange;
 use harbourline_types::book::{Replies, Reply};
 use harbourline_types::{
-    GroupId, Limit, MarketId, Millis, Order, Output, Reason, Side, Ticks, TimeInForce,
+    GroupId, Limit, MarketId, Millis, Output, Reason, Side, Ticks, TimeInForce,
 };
 use link::Link;
 use serde::{Deserialize, Serialize};
@@ -62,11 +62,10 @@ impl Exchange {
     }
 
     /// A keeper stores every bid, so one that is short of space gets only those that may take an ask (D24).
-    pub(crate) fn check_keepers_space(&self, order: &Order) -> Verdict {
-        let (side, keeper) = self.cx.half(order.limit.market);
+    pub(crate) fn check_keepers_space(&self, limit: &Limit, tif: TimeInForce) -> Verdict {
+        let (side, keeper) = self.cx.half(limit.market);
         let is_short = side == Side::Buy && self.sender.short_of_space.contains(&keeper);
-        let may_take =
-            order.tif != TimeInForce::PostOnly && self.sender.seems_to_cross(&order.limit);
+        let may_take = tif != TimeInForce::PostOnly && self.sender.seems_to_cross(limit);
         if is_short && !may_take { Err(Reason::DiskFull) } else { Ok(()) }
     }
 

@@ -11,7 +11,7 @@ use crate::sweeps::Sweep;
 use crate::waiting::exposure::note_stake;
 use harbourline_types::{
     Action, ActionId, Escrowed, Fee, FillId, FillKind, Lots, Millis, Open, Output, Party, Reason,
-    Record, SignedRequest, SweepLeg, participants,
+    Record, SignedRequest, SweepLeg, TimeInForce, participants,
 };
 use std::sync::Arc;
 
@@ -28,6 +28,8 @@ impl Exchange {
             legs.iter().map(|l| self.cx.leg(party, l.limit, l.offers.clone())).collect();
         let open = Open::new(FillKind::Star(signed.clone()), legs);
         let owner = self.afford(&open, fee)?;
+        let mut own = open.legs.iter().filter(|leg| self.cx.payer_of(&leg.limit) == self.cx.group);
+        own.try_for_each(|leg| self.check_keepers_space(&leg.limit, TimeInForce::Fok))?;
         let groups = participants(&self.cx.genesis, open.legs.iter().map(|leg| leg.limit.market));
         let others = Vec::from_iter(groups.into_iter().flatten().filter(|it| *it != self.cx.group));
         others.iter().try_for_each(|group| self.cx.engine.admits(*group, self.cx.now))?;

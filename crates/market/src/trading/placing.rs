@@ -48,7 +48,7 @@ impl Exchange {
         self.cx.check_open(limit.market)?;
         self.check_fee_payee(fee.as_ref())?;
         self.check_expiry(order)?;
-        self.check_keepers_space(order)?;
+        self.check_keepers_space(limit, order.tif)?;
         if named.is_some_and(|offer| offer.group != self.cx.half(limit.market).1) {
             return Err(Reason::WrongOffer);
         } else if let Some(old) = &order.replaces {

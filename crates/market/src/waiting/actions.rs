@@ -187,9 +187,10 @@ impl Exchange {
     }
 
     /// An unheard grant may pay anyone, so a key with nothing can wait for one. Such actions get only
-    /// half of the room.
+    /// half of the room, and of the history that is free (K9).
     fn is_crowded_out(&mut self, owner: &Account) -> bool {
-        let is_crowded = self.cx.waits.requests.load() >= MAX_WAITING_ACTIONS / 2;
+        let is_crowded = self.cx.waits.requests.load() >= MAX_WAITING_ACTIONS / 2
+            || self.lacks_history_to_wait(owner);
         if !is_crowded || self.is_ending_offers(owner, Height::MAX) {
             return false;
         }

@@ -3,6 +3,7 @@
 use crate::harness::Conditions;
 use crate::listings::within;
 use crate::script::*;
+use crate::strangers::{counted_bytes, lasting_bytes};
 use harbourline_market::rows::Row;
 use harbourline_types::*;
 
@@ -565,4 +566,31 @@ fn an_audit_finds_a_firing_that_only_half_of_the_founders_told_of() {
     }
     let found = format!("{:?}", s.audit().violations);
     assert!(found.contains("stopped without cause"), "{found}");
+}
+
+#[test]
+fn a_switch_with_no_funds_that_newcomers_are_told_of_keeps_to_the_allowance_of_history() {
+    let (mut s, [flooder, other]) = (network(), [40, 41]);
+    s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    let set = |s: &mut Script, owner, after_ms, orders| {
+        let order = Action::Place(Order::new(buy(1, 1), Gtc));
+        let actions = [vec![Action::CancelAllAfter { after_ms }], vec![order; orders]].concat();
+        let mut request = s.request(owner, QUOTE, actions);
+        request.extras.extend(after_ms.map(|_| (0, Extra::AllAssets)));
+        let id = s.submit(owner, &request);
+        s.outcome(id)
+    };
+    assert_eq!(set(&mut s, other, Some(600_000), 0), Ok(0));
+    let counted = counted_bytes(&s);
+    let taken = (0..100).take_while(|_| set(&mut s, flooder, Some(0), 249).is_ok()).count();
+    assert!((10..100).contains(&taken), "{taken} were kept");
+    assert!(counted_bytes(&s) <= counted);
+
+    let before = lasting_bytes(&s);
+    assert_eq!(set(&mut s, flooder, Some(0), 0), Err(Reason::BondNeeded));
+    assert_eq!(set(&mut s, other, Some(0), 249), Err(Reason::BondNeeded));
+    assert_eq!(set(&mut s, other, Some(600_000), 0), Ok(0));
+    assert_eq!(lasting_bytes(&s), before);
+    assert_eq!([flooder, other].map(|owner| set(&mut s, owner, None, 0)), [Ok(0); 2]);
+    s.finish();
 }

@@ -56,7 +56,7 @@ fn a_request_with_no_grant_is_in_neither_history_nor_the_statement_of_the_owner_
 }
 
 /// The bytes of the requests that history keeps for good.
-fn lasting_bytes(s: &Script) -> usize {
+pub fn lasting_bytes(s: &Script) -> usize {
     let mut bytes = 0;
     for commit in &s.groups[QUOTE.index()].history {
         let records = Vec::from_iter(commit.clone().into_whole().decoded().map(|(_, it)| it));
@@ -100,10 +100,47 @@ fn new_keys_share_one_allowance_of_history_and_can_still_revoke_once_it_is_spent
 
     assert_eq!(pad(&mut s, NO_FUNDS, &revoke), Err(Reason::BondNeeded));
     assert_eq!(act(&mut s, NO_FUNDS, &switch), Ok(0));
-    let revoked = s.act(NO_FUNDS, QUOTE, revoke);
+    let request = s.request(NO_FUNDS, QUOTE, vec![revoke, Action::CancelAll { market: None }]);
+    let revoked = s.submit(NO_FUNDS, &request);
     assert!(matches!(s.answer(revoked), Record::Acknowledged { closed: 1, .. }));
     assert_eq!([&switch, &grant].map(|it| act(&mut s, OWNER, it)), [Ok(0); 2]);
     s.run_for(120_000);
     assert_eq!(act(&mut s, STRANGER, &grant), Ok(0));
+    s.finish();
+}
+
+/// The bytes of `QUOTE`'s history that a retention counts, once all that passes has gone.
+pub fn counted_bytes(s: &Script) -> i64 {
+    let history = s.groups[QUOTE.index()].history.iter();
+    let thinned = history.map(|it| Thinned::new(codec::encode(it).into(), Millis::MAX));
+    thinned.map(|it| it.commit.len() as i64 - it.unpaid as i64).sum()
+}
+
+#[test]
+fn orders_with_no_funds_that_wait_use_half_the_allowance_and_none_of_a_retention() {
+    let mut s = Script::new(2, 2);
+    s.rest(1, sell(10, 100));
+    // Each comes while a fill is open that may pay anyone.
+    let mut beside_fills = || {
+        let before = (lasting_bytes(&s), counted_bytes(&s));
+        for _ in 0..45 {
+            s.cut.insert(BASE);
+            let taker = s.place(OWNER, buy(10, 1), TimeInForce::Ioc);
+            s.run_for(10);
+            let orders = vec![Action::Place(Order::new(buy(1, 1), TimeInForce::Gtc)); 250];
+            let request = s.request(NO_FUNDS, QUOTE, orders);
+            let id = s.submit(NO_FUNDS, &request);
+            s.run_for(10);
+            s.cut.clear();
+            assert_eq!(s.outcome(taker), Ok(1));
+            assert!(s.outcome(id).is_err());
+        }
+        (lasting_bytes(&s) - before.0, counted_bytes(&s) - before.1)
+    };
+    let (first, second) = (beside_fills(), beside_fills());
+    assert!(second.0 < first.0 / 4, "{first:?}, and then {second:?}");
+    assert!(first.1 < second.1, "{first:?} count for more than the trades: {second:?}");
+    let grant = s.act(STRANGER, QUOTE, Action::GrantKey { key: account(GRANTED) });
+    assert_eq!(s.outcome(grant), Ok(0));
     s.finish();
 }

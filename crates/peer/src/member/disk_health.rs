@@ -3,7 +3,7 @@
 use crate::history::repair::Repair;
 use crate::wire::DiskReport;
 use harbourline_types::io::Space;
-use harbourline_types::{Micros, SEATS, Seat};
+use harbourline_types::{Micros, SEATS, Seat, Shortage};
 use std::collections::VecDeque;
 
 /// A sync that takes this long is more than a group waits for a slot holder.
@@ -27,6 +27,8 @@ pub struct DiskHealth {
     synced_at: Micros,
     probes_owed: u8,
     pub space: Option<Space>,
+    /// What the ledger makes of the members' words.
+    pub shortage: Shortage,
     /// What each member last said of its disk.
     pub reports: [DiskReport; SEATS],
 }
@@ -89,6 +91,17 @@ impl DiskHealth {
 
     pub fn is_short(&self, seat: Seat) -> bool {
         self.reports[seat.index()].is_short
+    }
+
+    /// This member's word to the ledger, given whether its group `must_save` space.
+    pub fn word(&self, must_save: bool) -> Shortage {
+        match must_save {
+            false => Shortage::None,
+            true if self.space.is_some_and(|it| it.free_bytes < it.reserve_bytes / 2) => {
+                Shortage::Grave
+            }
+            true => Shortage::Short,
+        }
     }
 
     /// This member's report, if it is news.

@@ -562,6 +562,61 @@ fn a_keeper_that_is_short_of_space_is_sent_no_bid_that_takes_nothing() {
     assert_eq!(send(&mut net, bid(5, TimeInForce::Gtc)).resting(), 1);
 }
 
+/// Two members are short of space, and one of them has used half its reserve if that `is_grave`.
+fn set_two_short(net: &mut Net, is_grave: bool) {
+    let free_bytes = if is_grave { 4 } else { 9 };
+    let space = Space { free_bytes, reserve_bytes: 10, is_short: true, ..Space::default() };
+    net.tell(MEMBERS[3], Event::Disk(DiskReply::Space(space)));
+    set_short(net, MEMBER, true);
+}
+
+#[test]
+fn the_last_half_of_a_reserve_is_spent_on_no_bid_and_no_strangers_cancel() {
+    const NO_FUNDS: u64 = 40;
+    let mut net = network();
+    let ask = rest(&mut net, 0, Side::Sell, 10, 1);
+    let refusal = |net: &mut Net, action| {
+        let id = net.submit(1, action, Options::default());
+        let Some((_, Outcome::Answered(answer))) = net.outcome(id) else { panic!("no answer") };
+        answer.refusal()
+    };
+    let is_ordered = |net: &mut Net, number| {
+        let before = net.disks[MEMBER.index()].height();
+        net.submit(NO_FUNDS, Action::Cancel { order: made_up_id(number) }, Options::default());
+        net.run(1_000);
+        net.disks[MEMBER.index()].height() > before
+    };
+    let too_large = || order(limit(0, Side::Buy, 10, 2), TimeInForce::Fok);
+    set_two_short(&mut net, false);
+    assert!(is_ordered(&mut net, 1));
+    assert_ne!(refusal(&mut net, too_large()), Some(Reason::DiskFull));
+
+    set_two_short(&mut net, true);
+    net.run(1_000);
+    assert!(!is_ordered(&mut net, 2));
+    assert_eq!(refusal(&mut net, too_large()), Some(Reason::DiskFull));
+    set_two_short(&mut net, false);
+    assert_ne!(refusal(&mut net, too_large()), Some(Reason::DiskFull));
+
+    set_two_short(&mut net, true);
+    let cancel = act(&mut net, 0, Action::Cancel { order: ask }).0;
+    assert!(matches!(cancel.record, Record::Closed { .. }));
+}
+
+#[test]
+fn an_idle_group_that_is_short_of_space_drops_its_log() {
+    let mut tuning = frequent_checkpoints();
+    tuning.ordering.checkpoint_ratio = 1_000;
+    let mut net = Net::new(3, &[BROKER], &tuning);
+    (0..50).for_each(|_| _ = rest(&mut net, 0, Side::Sell, 10, 1));
+    set_two_short(&mut net, false);
+    let sizes = |net: &Net| (net.disks[0].log_bytes(), net.disks[0].height());
+    let before = sizes(&net);
+    net.run(100_000);
+    let after = sizes(&net);
+    assert!(after.0 < before.0 / 2 && after.1 > before.1, "{before:?}, and then {after:?}");
+}
+
 #[test]
 fn one_short_disk_stops_trade_beside_a_dead_member_and_not_beside_a_far_one() {
     let (mut net, far) = (network(), MEMBERS[1]);

@@ -173,6 +173,11 @@ impl Checkpoints {
         }
     }
 
+    /// Asks for the next one now, however short the log is.
+    pub fn ask_early(&mut self, cx: &Context, position: &Position) {
+        self.hurried[cx.me.index()] = Some((position.checkpoint + 1, cx.now.monotonic));
+    }
+
     fn is_hurried(&self, number: u64) -> bool {
         self.hurried.iter().flatten().any(|(hurried, _)| *hurried == number)
     }

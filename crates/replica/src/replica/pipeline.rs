@@ -239,6 +239,11 @@ impl<M: Machine> Replica<M> {
         order.make_block(cx, draft, self.checkpoints.is_wanted(cx, order.position()));
     }
 
+    /// Has this member's blocks ask for a checkpoint, so that the log can be dropped (K6).
+    pub fn ask_for_checkpoint(&mut self) {
+        self.checkpoints.ask_early(&self.cx, self.order.position());
+    }
+
     /// Sends blocks and header signatures.
     pub(super) fn broadcast(&mut self) {
         self.order.broadcast(&mut self.cx, self.certifier.take_unsent());

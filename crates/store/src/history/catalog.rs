@@ -143,6 +143,10 @@ pub struct Catalog {
     pub fetched_loose: BTreeSet<Height>,
     /// The first heights of those that are to be thinned, each with its time, until that has been tried.
     unthinned: BTreeMap<Height, Millis>,
+    /// By first height, the bytes of each file that no funds have paid for.
+    pub unpaid: BTreeMap<Height, u64>,
+    /// What the disk had free beyond its reserve at the last look.
+    pub spare: u64,
     is_peer_busy: Arc<AtomicBool>,
     /// The group time of the last commit.
     pub time: Millis,
@@ -188,9 +192,18 @@ impl Catalog {
     }
 
     /// The closed files from the newest down, each with the bytes that count against a retention.
+    /// Unpaid bytes do not, up to as many as the disk will have to spare once it has been thinned.
     fn counted(&self) -> impl Iterator<Item = (&ClosedFile, u64)> {
-        self.closed.values().rev().map(|file| {
-            (file, if self.unthinned.contains_key(&file.heights.start) { 0 } else { file.bytes })
+        let unthinned = self.unthinned.keys().filter_map(|first| self.closed.get(first));
+        let mut spare = unthinned.fold(self.spare, |sum, file| sum.saturating_add(file.bytes));
+        self.closed.values().rev().map(move |file| {
+            let first = &file.heights.start;
+            if self.unthinned.contains_key(first) {
+                return (file, 0);
+            }
+            let spared = self.unpaid.get(first).map_or(0, |it| file.bytes.min(*it).min(spare));
+            spare -= spared;
+            (file, file.bytes - spared)
         })
     }
 

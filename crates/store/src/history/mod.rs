@@ -17,6 +17,7 @@ mod rewriting;
 mod roll_call;
 mod salvage;
 mod scrub;
+mod unpaid;
 mod unthinned;
 
 pub use archive::Archive;
@@ -58,6 +59,8 @@ pub struct History {
     /// Where the link to the archive leads.
     archive: Option<PathBuf>,
     retention: Option<u64>,
+    /// As in [`History::keep_free`].
+    reserve: u64,
     catalog: Shared,
     open: Option<OpenFile>,
     /// Of the open file.
@@ -117,6 +120,7 @@ impl History {
         }
         loose::list(&directory)?.for_each(|first| catalog.note_fetched_loose(first));
         unthinned::list(&directory)?.for_each(|file| catalog.note_unthinned(file));
+        catalog.unpaid = unpaid::list(&directory)?.collect();
         let (catalog, mended) = (Shared::new(catalog), Mended::default());
         let (open, surplus) = Default::default();
         let trimmed_below = pruned::below(&directory, retention)?;
@@ -125,6 +129,7 @@ impl History {
             directory,
             archive,
             retention,
+            reserve: 0,
             catalog,
             open,
             surplus,
@@ -191,7 +196,7 @@ impl History {
         if height != run_end || waiting >= BLOCK {
             self.flush()?;
         }
-        let Thinned { commit, time, later } = Thinned::new(commit, 0);
+        let Thinned { commit, time, later, unpaid } = Thinned::new(commit, 0);
         let bytes = self.open.as_ref().map_or(0, OpenFile::bytes);
         if self.surplus.first_due <= time && self.surplus.is_worth_a_rewrite(bytes) {
             self.flush()?;
@@ -204,6 +209,7 @@ impl History {
         let was_due = catalog.due_for_rewriting().is_some();
         catalog.time = time;
         self.surplus.add(later);
+        self.surplus.unpaid += unpaid as u64;
         if !was_due && catalog.due_for_rewriting().is_some() {
             drop(catalog);
             self.catalog.announce(|_| ());
@@ -314,6 +320,7 @@ impl History {
         let Some(open) = self.open.take() else { return Ok(()) };
         let closed = open.close()?;
         let surplus = std::mem::take(&mut self.surplus);
+        closed.iter().for_each(|file| self.note_unpaid(file.heights.start, surplus.unpaid));
         let time = self.catalog.lock().time;
         let due = closed.as_ref().and_then(|file| surplus.due(file, time));
         let to_thin = due.filter(|(aim, ..)| *aim == Aim::Thin).map(|(_, due, first)| (first, due));
@@ -339,6 +346,7 @@ impl History {
         self.restore_directory()?;
         let to_thin = surplus.is_worth_a_rewrite(bytes).then_some((heights.start, surplus.all_due));
         to_thin.into_iter().for_each(|file| self.note_unthinned(file));
+        self.note_unpaid(heights.start, surplus.unpaid);
         // Thinning packs it too.
         let is_loose = self.retention.is_some()
             && to_thin.is_none()
@@ -412,6 +420,8 @@ impl History {
     /// As [`Self::trim`], once all below `first` has been deleted on purpose.
     fn trim_below(&mut self, first: Height) {
         let Some(retention) = self.retention else { return };
+        let spare = self.spare();
+        self.catalog.lock().spare = spare;
         let expired = self.catalog.lock().expire(retention - self.file_limit(), self.file_limit());
         let before = self.trimmed_below;
         self.trimmed_below = before.max(first);
@@ -424,6 +434,7 @@ impl History {
             }
         }
         if self.trimmed_below > before {
+            self.forget_unpaid_below(self.trimmed_below);
             self.note_trimming();
         }
     }

@@ -48,6 +48,8 @@ pub struct Surplus {
     /// The group times from which the first of it can go, and all of it.
     pub first_due: Millis,
     pub all_due: Millis,
+    /// What no funds have paid for, whether or not it can be dropped.
+    pub unpaid: u64,
 }
 
 impl Surplus {
@@ -61,7 +63,8 @@ impl Surplus {
     /// Adds what another member has yet to drop from these commits.
     pub fn add_pack(&mut self, pack: &Pack) {
         for commit in harbourline_pack::unpack(pack).unwrap_or_default() {
-            let Thinned { commit: thinner, later, .. } = Thinned::new(commit.clone(), 0);
+            let Thinned { commit: thinner, later, unpaid, .. } = Thinned::new(commit.clone(), 0);
+            self.unpaid += (commit.len() - thinner.len() + unpaid) as u64;
             self.add((commit.len() - thinner.len(), 0));
             self.add(later);
         }
@@ -90,21 +93,21 @@ pub fn is_loose(blocks: &[Block]) -> bool {
 }
 
 /// Replaces a file in one step, once its successor has been read back from the disk. Before each block
-/// it asks whether it `may_go_on`.
+/// it asks whether it `may_go_on`. Also gives the successor's unpaid bytes.
 pub fn rewrite(
     file: &ClosedFile,
     network: &NetworkId,
     catalog: &Shared,
     mut may_go_on: impl FnMut() -> bool,
-) -> Result<ClosedFile> {
+) -> Result<(ClosedFile, u64)> {
     let (path, draft) = (&file.path, file.path.with_file_name(DRAFT));
     let ((mut reader, blocks), now) = (open(path, file)?, catalog.lock().time);
     let is_large = blocks.last().is_some_and(|last| last.end() >= LEAST_LOOSE);
-    let mut blocks = blocks.iter();
+    let (mut blocks, mut unpaid) = (blocks.iter(), 0);
     let packed = std::iter::from_fn(|| {
         let first = blocks.as_slice().first()?.first;
         let commits = match may_go_on() {
-            true => gather(&mut reader, &mut blocks, now).at(path),
+            true => gather(&mut reader, &mut blocks, now, &mut unpaid).at(path),
             false => Err(ErrorKind::Interrupted.into()).at(path),
         };
         let started = Instant::now();
@@ -121,7 +124,7 @@ pub fn rewrite(
     });
     let fault = std::iter::once_with(|| read_back(&draft, file).err().map(Err)).flatten();
     let written = ClosedFile::write(&draft, file.heights.clone(), packed.chain(fault));
-    written.inspect_err(|_| drop(super::delete(&draft)))
+    Ok((written.inspect_err(|_| drop(super::delete(&draft)))?, unpaid))
 }
 
 /// The thread that waits for an idle core holds no lock of the store's.
@@ -156,6 +159,7 @@ fn gather(
     reader: &mut DirectReader,
     blocks: &mut Iter<Block>,
     now: Millis,
+    unpaid: &mut u64,
 ) -> io::Result<Vec<Bytes>> {
     let (mut commits, mut bytes) = (Vec::new(), 0);
     while bytes < TIGHT_BLOCK
@@ -163,7 +167,10 @@ fn gather(
     {
         let run = block.run(reader)?.ok_or(ErrorKind::InvalidData)?;
         bytes += run.bytes();
-        commits.extend(run.commits.into_iter().map(|commit| Thinned::new(commit, now).commit));
+        for thinned in run.commits.into_iter().map(|commit| Thinned::new(commit, now)) {
+            *unpaid += thinned.unpaid as u64;
+            commits.push(thinned.commit);
+        }
     }
     Ok(commits)
 }

@@ -117,6 +117,44 @@ fn a_fetched_flood_neither_ends_the_fetching_nor_outlasts_its_time() {
     assert_eq!(HistoryReader::open(directory.path()).unwrap().count(), 101);
 }
 
+/// A commit that only answers a read, where accounts are private.
+fn of_a_read(height: u64) -> Bytes {
+    let (genesis, owner) = (fixture::small_network(2, 1, 1).0, fixture::trader_key(0).public());
+    let id = harbourline_types::ActionId::new(GroupId(0), height, &owner, 0);
+    let salt = |index| Record::Salt { secret: harbourline_types::Tag([7; _]), index };
+    let mut passing = harbourline_types::Passing::default();
+    passing.reads.add(0, 2);
+    let answer = Record::Skipped { id, fate: harbourline_types::Fate::Never };
+    let records = [salt(0), answer, salt(2), Record::Passing(passing.into())];
+    let made = fixture::certify(&genesis, (GroupId(0), height, 0), Digest::ZERO, &records);
+    codec::encode_exactly(&made.stored)
+}
+
+#[test]
+fn commits_of_reads_push_nothing_out_of_a_retention_while_the_disk_can_spare_them() {
+    const LAST: u64 = 12_000;
+    let (written, fetched, retention) = (tempdir().unwrap(), tempdir().unwrap(), 1 << 20);
+    let open = |data: &TempDir| History::open(data.path(), Some(retention)).unwrap();
+    let past = Vec::from_iter([bulky(1, 0, false)].into_iter().chain((2..=LAST).map(of_a_read)));
+    let mut history = open(&written);
+    (1..).zip(&past).for_each(|(height, it)| history.append(height, it.clone()).unwrap());
+    history.close().unwrap();
+    let mut history = open(&fetched);
+    for (at, commits) in past.chunks(100).enumerate().rev() {
+        let (first, pack) = (1 + 100 * at as u64, harbourline_pack::quickly(commits));
+        assert!(history.mend(first, vec![pack]).unwrap() || first == 1, "it stops at {first}");
+    }
+    history.close().unwrap();
+    for data in [written, fetched] {
+        let (mut history, files) = (open(&data), data.path().join("history"));
+        assert!(size(&files) > 2 * retention && history.kept_from().is_none());
+        let notes = with_extension(&files, "unpaid").len();
+        history.keep_free(u64::MAX);
+        assert!(size(&files) <= retention && history.kept_from().is_some());
+        assert!(2 * with_extension(&files, "unpaid").len() < notes);
+    }
+}
+
 /// See journal/bugs/passing-requests-flush-a-retention.md.
 #[test]
 #[should_panic(expected = "older history is gone")]

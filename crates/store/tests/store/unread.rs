@@ -76,6 +76,16 @@ fn a_peer_goes_on_in_doubt_without_one_unreadable_file_and_the_originals_can_be_
 }
 
 #[test]
+fn an_unreadable_note_of_the_last_upgrade_stops_no_start() {
+    let directory = with_log_and_checkpoint();
+    std::os::unix::fs::symlink(UNREADABLE, directory.path().join("began-with")).unwrap();
+    let (disk, found) = try_open(directory.path(), 0).unwrap();
+    disk.store.close();
+    assert_eq!((found.export, found.damaged), (Some(Bytes::new()), false));
+    assert_whole(&open(&directory).1);
+}
+
+#[test]
 fn a_start_finishes_the_swap_of_copies_that_a_crash_cut_short() {
     for part in ["log", "checkpoints"] {
         let directory = with_log_and_checkpoint();

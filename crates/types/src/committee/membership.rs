@@ -26,8 +26,18 @@ pub enum Membership {
     Motion(Box<crate::SignedMotion>),
     /// As `Present`, from a member that holds evidence against this seat.
     PresentBesideLiar(Seat),
-    /// Whether this member finds that its group must save disk space. It replaces its last word (K6).
-    MustSaveSpace(bool),
+    /// How far this member finds that its group must save disk space. It replaces its last word (K6).
+    MustSaveSpace(Shortage),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shortage {
+    #[default]
+    None,
+    /// The group starts no new business.
+    Short,
+    /// Half of a member's reserve is gone too. The rest is for the cancels of owners with funds.
+    Grave,
 }
 
 /// An operator's word on who should hold a seat. It takes the place of its last on that seat.

@@ -3,7 +3,7 @@
 //! A commit names them in one of its own records. History then keeps the extract of all the others,
 //! so a reader can still verify every record that it has, and that it lacks none that lasts.
 
-use crate::{Digest, Extract, Millis, Record, SignedHeader, StoredCommit, codec, merkle};
+use crate::{Digest, Extract, Millis, Record, SignedHeader, StoredCommit, Tag, codec, merkle};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,10 @@ pub struct Passing {
     pub requests: Spans,
     /// The group time from which `requests` are not needed.
     pub until: Millis,
+    /// About how many bytes the other requests of owners with no funds make history keep, in this
+    /// commit and later. A retention does not count them.
+    #[serde(with = "crate::later::trailing")]
+    pub unpaid: u32,
 }
 
 /// Runs of indices, ascending, each as its first and its length.
@@ -41,15 +45,40 @@ impl Spans {
         let before = &self.0[..self.0.partition_point(|(first, _)| *first <= index)];
         before.last().is_some_and(|(first, count)| index.wrapping_sub(*first) < *count)
     }
+
+    fn among<'a>(&self, records: &'a [&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
+        let run = |&(first, count): &(u32, u32)| {
+            records.iter().skip(first as usize).take(count as usize).copied()
+        };
+        self.0.iter().flat_map(run)
+    }
 }
 
 impl Passing {
     pub fn is_empty(&self) -> bool {
-        self.reads.0.is_empty() && self.requests.0.is_empty()
+        self.reads.0.is_empty() && self.requests.0.is_empty() && self.unpaid == 0
     }
 
     pub fn contains(&self, index: u32) -> bool {
         self.reads.contains(index) || self.requests.contains(index)
+    }
+
+    /// The bytes of a commit of this `size` that it would have with no passing records. That is 0 if
+    /// there would have been no commit.
+    fn bytes_without(&self, records: &[&[u8]], size: usize) -> usize {
+        if self.is_empty() {
+            return size;
+        }
+        let salt = Record::Salt { secret: Tag([0; _]), index: 0 };
+        let frame = [Record::Passing(Box::default()), salt].map(|it| codec::encode(&it)[0]);
+        let lasts = |(index, record): (u32, &&[u8])| {
+            !self.contains(index) && record.first().is_some_and(|it| !frame.contains(it))
+        };
+        let passing = self.reads.among(records).chain(self.requests.among(records));
+        match (0..).zip(records).any(lasts) {
+            true => size.saturating_sub(passing.map(|record| record.len() + 1).sum()),
+            false => 0,
+        }
     }
 
     /// The one among a commit's encoded records, or an empty one.
@@ -140,6 +169,8 @@ pub struct Thinned {
     pub time: Millis,
     /// How many more bytes can go, and from what group time on.
     pub later: (usize, Millis),
+    /// The bytes that no funds have paid for. Some of them may lie in later commits.
+    pub unpaid: usize,
 }
 
 impl Thinned {
@@ -147,15 +178,12 @@ impl Thinned {
     pub fn new(commit: Bytes, now: Millis) -> Thinned {
         let Ok((signed, records)) = postcard::from_bytes::<(SignedHeader, Vec<&[u8]>)>(&commit)
         else {
-            return Thinned { commit, time: 0, later: (0, 0) };
+            return Thinned { commit, time: 0, later: (0, 0), unpaid: 0 };
         };
         let mut passing = Passing::among(records.iter().copied());
+        let lasting = passing.bytes_without(&records, commit.len());
         let bytes = |spans: &Spans| -> usize {
-            let run = |&(first, count): &(u32, u32)| {
-                records.iter().skip(first as usize).take(count as usize)
-            };
-            let held = spans.0.iter().flat_map(run).filter(|it| !StoredCommit::is_dropped(it));
-            held.map(|record| record.len()).sum()
+            spans.among(&records).filter(|it| !StoredCommit::is_dropped(it)).map(<[u8]>::len).sum()
         };
         let waiting = if now < passing.until {
             std::mem::take(&mut passing.requests)
@@ -174,7 +202,9 @@ impl Thinned {
         let is_worth_it =
             (bytes(&passing.reads) + bytes(&passing.requests)) * LEAST_GAIN >= commit.len();
         let thinner = is_worth_it.then(thin).flatten().filter(|it| it.len() < commit.len());
-        Thinned { commit: thinner.map_or(commit, Bytes::from), time, later }
+        let commit = thinner.map_or(commit, Bytes::from);
+        let unpaid = commit.len().saturating_sub(lasting) + passing.unpaid as usize;
+        Thinned { commit, time, later, unpaid }
     }
 }
 
@@ -189,7 +219,7 @@ mod tests {
         let offer = |n| crate::ActionId::new(group, 1, &fixture::trader_key(0).public(), n);
         let gone = |n| Record::Gone(vec![GoneOffer { offer: offer(n), named_until: 0 }; 20]);
         let (reads, requests) = (Spans(vec![(1, 2), (7, 1)]), Spans(vec![(4, 2)]));
-        let passing = Record::Passing(Passing { reads, requests, until: 50 }.into());
+        let passing = Record::Passing(Passing { reads, requests, until: 50, unpaid: 0 }.into());
         let records: Vec<_> = (0..9).map(gone).chain([passing]).collect();
         fixture::certify(&genesis, (group, 1, 5), Digest::ZERO, &records).stored
     }

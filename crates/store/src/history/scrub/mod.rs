@@ -490,13 +490,15 @@ impl Scrubber {
         let mut catalog = self.catalog.lock();
         match (packed, catalog.closed_at(first).map(|it| it == file)) {
             // The retention has taken it meanwhile.
-            (Ok(packed), None) => {
+            (Ok((packed, _)), None) => {
                 drop(catalog);
                 drop(delete(&packed.path));
             }
-            (Ok(packed), Some(_)) => {
+            (Ok((packed, unpaid)), Some(_)) => {
                 catalog.remove(file);
                 catalog.insert(packed);
+                drop(catalog);
+                crate::lock(&self.history).note_unpaid(first, unpaid);
             }
             // It has gone to the archive, or has been split.
             (Err(_), Some(false)) => _ = catalog.to_rewrite.insert((aim, 0, first)),
