@@ -42,6 +42,7 @@ It found these, beside what was known:
 - An edit had its early date in a cross, and a late rank at its price.
 - A sale went past a bid that had been reduced alone, since the sender left out the whole pick.
 - A stale fok, which a paused keeper ran before it noticed anything, cost all the saved bids behind it their dates. Only a bid that may rest does that now.
+- An order that had yielded to its owner's offer rested with its date, though others had traded past it. That came with [another fix](bugs/sale-is-refused-for-a-cancelled-bid.md), and showed in 2 races of 12,000.
 - A message's age and its order's age were tested apart, and each could be just short of 2 s.
 
 ## What is left

@@ -23,6 +23,8 @@ Nothing until a fill fails for a fault. Then all the fills that are under way in
 
 A claim's last word is the sender's, and the keeper has said Ready with its grant. So the keeper cannot take a claim back when it gives up an earlier fill of its own. It takes a cut that loses the keeper's fill and spares the claim.
 
+A sender that finds its keeper silent now gives up its claims at once, and not each at its deadline. That took the judge's races that only a known issue explains from 11 of 6,000 to 6. What is left is a cut that heals between the two groups' deadlines, or that begins within a hop of the claim.
+
 | Option | Why not |
 |---|---|
 | The keeper holds back its Ready until its earlier fills have ended | A gtc sale that takes has such a fill, and is ahead of every ask. So most purchases in a busy market would take a round trip more. |

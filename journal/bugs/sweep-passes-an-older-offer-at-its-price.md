@@ -14,6 +14,8 @@
 | An eighth of its time | 0 | | 1,476/4,293 | 100 | 815/1,716 |
 | Half of it | 0 | 991/3,161 | 2,869/4,838 | 337 | 1,124/1,857 |
 
+**Also considered,** and not built. A sweep could pick at once, and fail if the lots that it passed come back, as [later fills do](../1721-later-fills-fail-too.md). But sweeps fail with no fault, so any stranger could then fail those behind it. And the keeper would have to hold back its Ready until the first sweep was sure, which it is not while another book can fail it in the same way. With no such guess a side can pass one offer to a sweep in each two round trips, which is what the table shows.
+
 **Tests.** These two in `market` are expected to fail:
 
 - `known_issue_a_sweep_passes_no_older_offer_at_its_price_that_a_failing_sweep_has_picked`

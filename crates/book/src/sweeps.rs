@@ -3,12 +3,13 @@
 //! A sweep may have picked in other books, so it waits only for younger ones, and otherwise dies (C5).
 //! It picks behind all that the line has marked, and changes nothing that its failure would not undo.
 
-use crate::orders::Slot;
+use crate::orders::{Place, Slot, place};
 use crate::reach::{Counting, Reach, Shares};
 use crate::{Book, Event, PORTION, VISIT};
 use harbourline_types::book::{Pick, Sweeping, SweepingLeg, Ticket};
-use harbourline_types::{ActionId, Lots, Millis, Reason};
+use harbourline_types::{ActionId, Lots, Millis, Reason, Side};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// What has become of a sweep's legs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,13 +24,21 @@ pub enum Swept {
     Refused(Reason),
 }
 
+pub enum Tried {
+    Done,
+    /// For these lots, and until then.
+    Waits(Vec<(Slot, Lots)>, Millis),
+    GoesBack,
+}
+
 impl Book {
-    /// If it waits, gives the lots that it wants, and until when.
+    /// If it has `marked` some offers for itself, it picks no others from its place.
     pub(crate) fn try_sweep(
         &mut self,
         (ticket, sweep): (Ticket, &Sweeping),
         has_room: bool,
-    ) -> Option<(Vec<(Slot, Lots)>, Millis)> {
+        marked: &[(Side, Place)],
+    ) -> Tried {
         let waited = self.state.ties.waits_until(ticket);
         self.state.ties.remove(ticket);
         let until = waited.unwrap_or(self.state.now.saturating_add(sweep.waits_ms));
@@ -47,7 +56,11 @@ impl Book {
                 self.state.ties.insert((ticket, sweep), until, std::iter::empty());
                 let waits = Event::Swept(ticket, Swept::Waits(self.ids_in(&later)));
                 self.state.events.extend(waited.is_none().then_some(waits));
-                return Some((later.iter().map(|(_, slot, lots)| (*slot, *lots)).collect(), until));
+                return Tried::Waits(reach.marks(sweep, &later), until);
+            }
+            (_, Some(now), _) if !marked.is_empty() && !self.are_among(&now, marked) => {
+                self.state.ties.insert((ticket, sweep), until, std::iter::empty());
+                return Tried::GoesBack;
             }
             (_, Some(now), _) => self.tie((ticket, sweep), &now),
             _ => match self.share(sweep, &reach, Counting::AtBest) {
@@ -60,7 +73,12 @@ impl Book {
             self.note_hindrances(&ties);
         }
         self.emit(Event::Swept(ticket, swept));
-        None
+        Tried::Done
+    }
+
+    fn are_among(&self, shares: &Shares, marked: &[(Side, Place)]) -> bool {
+        let marked = BTreeSet::from_iter(marked.iter().map(|(_, place)| *place));
+        shares.iter().all(|(_, slot, _)| marked.contains(&place(&self.orders[*slot])))
     }
 
     fn why_short(&self, sweep: &Sweeping, reach: &Reach) -> Reason {

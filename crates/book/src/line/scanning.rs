@@ -5,6 +5,7 @@ use super::shadow::Touch;
 use super::{Turn, Waiter};
 use crate::order::{NEVER, Order};
 use crate::orders::place;
+use crate::sweeps::Tried;
 use crate::taking::Running;
 use crate::{Book, Event};
 use harbourline_types::book::{Ending, Entry, MOST_WAITING_ORDERS, Ruling, Sweeping};
@@ -74,12 +75,20 @@ impl Book {
         let (looks, may_wait) = (self.state.looks, waiter.has_waited || self.has_room());
         let is_blurred = self.state.line.shadow.is_blurred(sweep.side.opposite());
         let until = self.state.ties.waits_until(waiter.ticket);
-        let waits = match until.filter(|until| is_blurred && self.state.now < *until) {
-            Some(until) if self.state.down.is_none() => Some((Vec::new(), until)),
-            _ => self.try_sweep((waiter.ticket, sweep), may_wait),
+        // Those behind it have not allowed for more than its marks.
+        let is_kept_to_marks = !sweep.is_alone && !self.state.line.unseen.is_empty();
+        let marked = if is_kept_to_marks { &waiter.touch.wants[..] } else { &[] };
+        let tried = match until.filter(|until| is_blurred && self.state.now < *until) {
+            Some(until) if self.state.down.is_none() => Tried::Waits(Vec::new(), until),
+            _ => self.try_sweep((waiter.ticket, sweep), may_wait, marked),
         };
-        let Some((marks, until)) = waits else {
-            return self.state.line.forget_sweep(waiter.ticket);
+        let line = &mut self.state.line;
+        let (marks, until) = match tried {
+            Tried::Waits(marks, until) => (marks, until),
+            Tried::Done => return line.forget_sweep(waiter.ticket),
+            Tried::GoesBack => {
+                return line.unseen.push_back(Waiter { touch: Touch::default(), ..waiter });
+            }
         };
         let offers = marks.iter().map(|(slot, _)| &self.orders[*slot]);
         let wants = offers.map(|offer| (offer.side, place(offer))).collect();
@@ -150,7 +159,11 @@ impl Book {
                 self.emit(Event::Done(ticket));
             }
             Entry::Place { order, .. } => {
-                let (named, order) = (order.named, Order::new(order, number, order.counted));
+                let (named, mut order) = (order.named, Order::new(order, number, order.counted));
+                if turn == Turn::None {
+                    // It has yielded, so others may have traded past its date (D16).
+                    order.since = self.state.now;
+                }
                 self.run(Running { ticket, order, named });
             }
             Entry::End { order, .. } => self.end(ticket, order),

@@ -285,7 +285,7 @@ impl Naive {
 
     fn apply(
         &mut self,
-        Waiter { ticket, entry, wait, arrival, came_at, is_barred, is_from_outage, .. }: Waiter,
+        Waiter { ticket, entry, wait, arrival, came_at, is_barred, turn, is_from_outage, .. }: Waiter,
     ) {
         let by_entry = Ending::Entry(ticket.number);
         if ticket.side == Side::Buy && entry.placing().is_some_and(rests) && self.down.is_none() {
@@ -297,7 +297,10 @@ impl Naive {
         };
         match entry {
             Entry::Place { order, .. } => {
-                self.run(&order, arrival, (order.limit.lots, order.counted))
+                self.run(&order, arrival, (order.limit.lots, order.counted));
+                if let Some(at) = self.find(order.party.order).filter(|_| turn.is_none()) {
+                    self.offers[at].since = self.now;
+                }
             }
             Entry::End { order, .. } => _ = self.close(order, by_entry),
             Entry::Reduce { order, lots, .. } => match self.live(order) {

@@ -443,3 +443,31 @@ fn a_bid_that_has_waited_through_a_stall_costs_no_saved_bid_its_turn() {
     rig.place(Placing { date: 2_000, ..order(4, 3, (Buy, 120, 1)) });
     assert_eq!(trades(&rig.call(|book, now| book.set_down(None, now))), [(3, 4, 1)]);
 }
+
+#[test]
+fn no_later_sweep_takes_what_an_order_needs_behind_a_waiting_sweep() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 4)), order(2, 1, (Sell, 101, 7))]);
+    let (first, _) = rig.sweep(sweeping(order(3, 2, (Buy, 100, 4)), 1));
+    rig.sweep(Sweeping { is_alone: true, ..sweeping(order(4, 3, (Buy, 101, 4)), 2) });
+    rig.place(ioc(5, 4, (Buy, 101, 5)));
+    rig.sweep(sweeping(Placing { named: Some(id(2)), ..order(6, 5, (Buy, 101, 2)) }, 3));
+    let mut events = rig.call(|book, now| book.sweep_ended(first, true, now));
+    rig.now += 3_000;
+    events.extend(rig.pass(0));
+    assert_eq!(trades(&events), [(5, 2, 3)]);
+}
+
+#[test]
+fn a_sweep_of_several_books_gives_up_its_place_for_lots_that_it_had_not_marked() {
+    let mut rig = book_of(&[order(1, 1, (Sell, 100, 4)), order(2, 1, (Sell, 101, 7))]);
+    let (first, _) = rig.sweep(sweeping(order(3, 2, (Buy, 100, 4)), 2));
+    rig.sweep(sweeping(order(4, 3, (Buy, 101, 4)), 1));
+    rig.place(ioc(5, 4, (Buy, 101, 5)));
+    let (last, events) =
+        rig.sweep(sweeping(Placing { named: Some(id(2)), ..order(6, 5, (Buy, 101, 2)) }, 3));
+    assert_eq!(outcome(&events, last), Some("picked"));
+    let mut events = rig.call(|book, now| book.sweep_ended(first, true, now));
+    rig.now += 3_000;
+    events.extend(rig.pass(0));
+    assert_eq!(trades(&events), [(5, 2, 5)]);
+}

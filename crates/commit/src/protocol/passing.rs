@@ -25,7 +25,7 @@ impl Protocol {
         self.fills.get_mut(&id).into_iter().for_each(|entry| entry.has_no_picks = true);
     }
 
-    pub(super) fn give_up_later(&mut self, world: &mut impl World, market: MarketId) {
+    pub fn give_up_later(&mut self, world: &mut impl World, market: MarketId) {
         let (home, last) = (world.me(), self.last_opened(world.me()));
         let through = self.given_up_through.insert(market, last).unwrap_or(0);
         let since = self.fills.range(FillId { home, sequence: through + 1 }..);

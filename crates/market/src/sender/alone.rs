@@ -5,7 +5,7 @@ use crate::bounds::ENDS_PER_COMMIT;
 use crate::exchange::Exchange;
 use crate::sender::link::{Awaited, Effect};
 use crate::tables::Key;
-use crate::trading::errands::EntryId;
+use crate::trading::errands::{EntryId, Purpose};
 use harbourline_commit::limits::UNREACHABLE_MS;
 use harbourline_types::book::{Ending, Entry, Ruling};
 use harbourline_types::{GroupId, Millis, Output, Reason};
@@ -51,9 +51,15 @@ impl Exchange {
                 return;
             }
             let entry = Awaited { effect: self.effect_left(entry.effect), ..entry };
+            self.cx.engine.give_up_claims((keeper, entry.market), out);
+            let errand = self.trading.errands.get((keeper, number));
+            let is_reduction =
+                errand.is_some_and(|it| matches!(it.purpose, Purpose::Reduce { .. }));
             let link = self.sender.link(keeper);
             link.stop_awaiting(number);
-            if let Effect::Offers(_) = entry.effect {
+            if is_reduction {
+                link.last_unruled = link.last_unruled.max(Some(number));
+            } else if let Effect::Offers(_) = entry.effect {
                 link.last_unruled = link.last_unruled.max(Some(number));
                 link.note_saved();
             }

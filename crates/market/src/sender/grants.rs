@@ -94,7 +94,7 @@ impl Exchange {
         }
     }
 
-    /// Whether a bid stays open with fewer lots than were picked, as when this group has reduced it alone (D18). To
+    /// Whether a bid stays open with fewer lots than were picked, as when a sweep that has failed still holds some here. To
     /// leave it out would be to go past those.
     fn lacks_lots(&self, pick: &Pick) -> bool {
         self.escrow_of_order(&pick.maker).is_some_and(|bid| bid.limit.lots < pick.lots)

@@ -75,7 +75,7 @@ pub struct Link {
     ends: usize,
     /// The keeper's last question, until that has been answered (D10).
     pub question: Option<u64>,
-    /// The entry of the last offer that was answered with no word, until the keeper has come so far.
+    /// The entry of the last offer or reduction that was answered with no word, until the keeper has come so far.
     pub last_unruled: Option<u64>,
     /// When the last order went, in running time.
     pub last_order_at: Millis,

@@ -44,7 +44,7 @@ impl Sender {
         self.best_asks.get(&limit.market).is_some_and(|ask| *ask <= limit.price)
     }
 
-    /// Whether an offer has been answered that `keeper` may have yet to run.
+    /// Whether an offer or a reduction has been answered that `keeper` may have yet to run.
     fn is_ahead_of(&self, keeper: GroupId) -> bool {
         self.unsent.has_any(keeper)
             || self.links.get(&keeper).is_some_and(|link| link.last_unruled.is_some())

@@ -77,6 +77,7 @@ impl Exchange {
         let Some(hold) = self.trading.holds.get(fill) else { return };
         let Some(slot) = hold.arrival else { return };
         let is_claim = hold.open.kind != FillKind::Match && self.offers[slot].side == Side::Buy;
+        let is_carried = self.trading.carried.contains_key(&fill);
         let held: Lots = hold.reserved.iter().map(|reserved| reserved.lots).sum();
         let (offer, named) = (&self.offers[slot], &hold.open.legs[0].offers);
         let only_asks = offer.side == Side::Sell
@@ -86,6 +87,8 @@ impl Exchange {
             Err(Reason::NotEnoughOffered) if only_asks && may_get_nothing => return,
             Err(reason) if only_asks => reason,
             Ok(trades) if trades.iter().map(|trade| trade.lots).sum::<Lots>() == held => return,
+            // No ruling outlives an upgrade (D25).
+            Err(reason) if is_claim && is_carried && !may_get_nothing => reason,
             Ok(_) | Err(Reason::NotEnoughOffered) if is_claim => return,
             Ok(_) | Err(Reason::NotEnoughOffered) => Reason::Contended,
             Err(reason) => reason,

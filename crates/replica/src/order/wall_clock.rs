@@ -35,13 +35,15 @@ pub struct Jury {
     own: GroupId,
     /// Or so many other groups: more than may be over-faulted. In a network that has fewer, it waits.
     others: usize,
+    can_be_whole: bool,
 }
 
 impl Jury {
     /// `None` if the network has no other group.
     pub fn of(genesis: &Genesis, own: GroupId) -> Option<Jury> {
         let others = (Panel::full(genesis).may_be_over_faulted() + 1).max(2);
-        (genesis.assets.len() > 1).then_some(Jury { own, others })
+        let can_be_whole = genesis.assets.len() > others;
+        (genesis.assets.len() > 1).then_some(Jury { own, others, can_be_whole })
     }
 }
 
@@ -141,17 +143,22 @@ impl WallClock {
     }
 
     /// The latest time that a group shows: one that two agree on, or that lies between two others.
-    /// It takes the whole jury, unless the member's group `is_new` and so has no orders to keep alive.
-    fn witnessed(&self, is_new: bool) -> Option<Lead> {
+    /// It takes the whole jury.
+    fn witnessed(&self) -> Option<Lead> {
         let shown = |leads: Vec<Lead>| match leads[..] {
             [first, second] => (first <= second + Lead::from(JUMP)).then_some(second),
             _ => leads.get(1).copied(),
         };
         let times: BTreeMap<_, _> =
             self.groups().filter_map(|(group, leads)| Some((group, shown(leads)?))).collect();
-        let Jury { own, others } = self.jury?;
-        let are_enough = is_new || times.contains_key(&own) || times.len() >= others;
+        let Jury { own, others, .. } = self.jury?;
+        let are_enough = times.contains_key(&own) || times.len() >= others;
         times.into_values().max().filter(|_| are_enough)
+    }
+
+    /// Whether other clocks have been heard, and more may yet make a jury with them.
+    fn awaits_jury(&self) -> bool {
+        !self.witnesses.is_empty() && self.jury.is_some_and(|jury| jury.can_be_whole)
     }
 
     fn is_borne_out(&self, lead: Lead) -> bool {
@@ -161,8 +168,8 @@ impl WallClock {
 
     /// A clock that starts far ahead of group time may follow an outage, or be wrong, and only other
     /// clocks can tell. So the member waits until they bear it out, or else goes by them. A group
-    /// with no time yet has no orders to lose, and does not wait long. Nor does a member that recalls
-    /// the time: it knows as much as if it had run on.
+    /// with no time yet does not wait long, and then goes by its own. Nor does a member that recalls
+    /// the time wait: it knows as much as if it had run on.
     pub fn judge_start(&mut self, now: Now, group_time: Millis) {
         let until = match self.start {
             Start::Unjudged => now.monotonic + FIRST_WAIT,
@@ -172,7 +179,7 @@ impl WallClock {
         let recalled = self.recalled.filter(|_| group_time > 0);
         let known = lead(group_time, now.monotonic).max(recalled.unwrap_or(Lead::MIN));
         let is_near = self.believed <= known + LONGEST_SLEW;
-        self.start = match self.witnessed(group_time == 0).or(recalled.and(Some(known))) {
+        self.start = match self.witnessed().or(recalled.and(Some(known))) {
             _ if is_near || self.is_borne_out(self.believed) => Start::Judged,
             _ if self.is_apart => Start::WaitingUntil(now.monotonic + FIRST_WAIT),
             _ if now.monotonic < until => Start::WaitingUntil(until),
@@ -183,7 +190,9 @@ impl WallClock {
                 (self.believed, self.highest, self.reached) = (lead, lead, (lead, now.monotonic));
                 Start::Judged
             }
-            None if group_time == 0 => Start::Judged,
+            None if group_time == 0 && (!self.awaits_jury() || now.monotonic >= until + DOUBT) => {
+                Start::Judged
+            }
             None if self.may_hold_back => {
                 let lead = lead(group_time, now.monotonic);
                 (self.believed, self.highest, self.reached) = (lead, lead, (lead, now.monotonic));
@@ -413,14 +422,20 @@ mod tests {
         assert!(!is_held_back(60, 0..20) && is_held_back(60, 0..24));
     }
 
-    /// journal/bugs/new-group-takes-one-groups-time.md
     #[test]
-    #[should_panic(expected = "it takes one group's time")]
-    fn known_issue_a_new_group_yields_to_one_group_whose_clocks_are_behind() {
-        let mut clock = among(3, at(0, YEAR));
-        hear(&mut clock, 0, &[YEAR - 1_800_000; 4]);
-        (0..100).for_each(|second| clock.judge_start(at(second, YEAR + 1_000 * second), 0));
-        assert!(clock.believed(100_000_000) >= YEAR, "it takes one group's time");
+    fn a_new_group_yields_only_to_a_whole_jury() {
+        let behind = YEAR - 1_800_000;
+        for (groups, peers, expected) in [(2, 0..4, YEAR), (3, 0..4, YEAR), (3, 0..8, behind)] {
+            let mut clock = among(groups, at(0, YEAR));
+            for second in 0..100 {
+                let heard = peers.clone().filter(|peer| *peer < 4 || second >= 10);
+                let (wall, now) = (behind + 1_000 * second, second * 1_000_000);
+                heard.for_each(|peer| clock.hear(PeerId(peer), wall, now));
+                clock.judge_start(at(second, YEAR + 1_000 * second), 0);
+            }
+            assert!(clock.is_judged());
+            assert_eq!(clock.believed(0), expected, "{groups} groups, {peers:?}");
+        }
     }
 
     #[test]

@@ -34,6 +34,8 @@ pub struct Waiter {
     has_waited: bool,
     /// Whether it is an edit that has kept its turn past its fence and delay, since nothing needed its old offer.
     is_confirmed: bool,
+    /// Whether it has waited with no turn.
+    pub has_yielded: bool,
     /// Whether it may not take.
     pub is_barred: bool,
 }
@@ -150,6 +152,7 @@ impl Line {
                 wanted,
                 has_waited,
                 is_confirmed,
+                has_yielded: false,
                 is_barred,
             },
         );
@@ -206,6 +209,7 @@ impl Line {
                 false => !self.is_empty(),
             };
             require!(may_yield || is_edit && has_cause, Priority, "{entry:?} is denied its turn");
+            waiter.has_yielded = true;
             self.end_turn(&waiter);
         }
         self.waiters.insert(waiter.arrival, waiter);

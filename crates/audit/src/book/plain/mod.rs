@@ -69,7 +69,10 @@ impl Book {
                 };
                 book.replace(edit, new, waiter.is_barred, waiter.has_lapsed(self.heard))
             }
-            (_, Some(order)) => book.place(order, waiter.is_barred),
+            (_, Some(order)) => {
+                let since = if waiter.has_yielded { book.now } else { order.since };
+                book.place(Offer { since, ..order }, waiter.is_barred)
+            }
             (Entry::End { order, .. }, _) => book.end(order, Ending::Entry(number)),
             (Entry::Reduce { order, lots, .. }, _) => book.reduce(order, *lots, number),
             (Entry::Stop(_), _) => {

@@ -270,7 +270,8 @@ impl<'a> Book<'a> {
         {
             let (id, side) = (order.party.order, order.limit.side);
             // An edit has the turn of its arrival only if it has waited in an outage (D16).
-            let is_dated = self.down.is_some() && (waiter.is_from_outage || !entry.is_end());
+            let is_dated = self.down.is_some()
+                && if entry.is_end() { waiter.is_from_outage } else { !waiter.has_yielded };
             let step = if is_dated && entry.is_end() { waiter.entered.step } else { self.now.step };
             let priority = (side, rank(side, order.limit.price), step);
             let (size, picked, spent) = (lots + counted, counted, counted);

@@ -148,6 +148,20 @@ fn an_order_whose_fill_is_undecided_is_answered_after_the_upgrade_and_then_rests
     }
 }
 
+#[test]
+fn a_fok_whose_refusal_comes_after_the_upgrade_is_refused() {
+    for is_of_format_6 in [false, true] {
+        let (mut s, fok) = cut_off_with_a_fill(sell(100, 1), Order::new(buy(100, 2), Fok));
+        if is_of_format_6 {
+            let (open, fill) = only_hold(&s, QUOTE);
+            s.groups[QUOTE.index()].import_some(|row| as_in_format_6(row, &open, fill));
+        }
+        assert!(!s.answers.contains_key(&fok));
+        s.cut.clear();
+        assert!(s.outcome(fok).is_err(), "{:?}", s.answer(fok));
+    }
+}
+
 /// Format 6 kept an ioc apart, and its fill listed no lots of it.
 fn as_in_format_6(row: Row, open: &Arc<Open>, fill: FillId) -> Option<Row> {
     match row {

@@ -55,6 +55,14 @@ fn cuts_and_pauses_cost_no_order_its_price_or_turn() {
     assert_explained(Kind::Troubled);
 }
 
+/// An order that had yielded kept its date, and a sale went past a bid that had been reduced alone.
+#[test]
+fn the_hardest_races_with_faults_are_explained() {
+    for seed in [1_001_031, 1_006_028, 1_006_142] {
+        assert!(judge(Kind::Troubled, seed).is_some(), "race {seed}");
+    }
+}
+
 /// In a few races a sweep passes an older offer at its price (D15).
 #[test]
 #[should_panic(expected = "races have no explanation")]
