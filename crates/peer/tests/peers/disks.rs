@@ -603,6 +603,19 @@ fn the_last_half_of_a_reserve_is_spent_on_no_bid_and_no_strangers_cancel() {
     assert!(matches!(cancel.record, Record::Closed { .. }));
 }
 
+/// See journal/bugs/passing-requests-flush-a-retention.md.
+#[test]
+#[should_panic(expected = "it is stored")]
+fn known_issue_a_funded_keys_cancels_of_nothing_use_the_last_half_of_a_reserve() {
+    let mut net = network();
+    set_two_short(&mut net, true);
+    net.run(1_000);
+    let before = net.disks[MEMBER.index()].height();
+    net.submit(0, Action::Cancel { order: made_up_id(1) }, Options::default());
+    net.run(1_000);
+    assert_eq!(net.disks[MEMBER.index()].height(), before, "it is stored");
+}
+
 #[test]
 fn an_idle_group_that_is_short_of_space_drops_its_log() {
     let mut tuning = frequent_checkpoints();
