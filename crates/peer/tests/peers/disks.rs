@@ -595,6 +595,9 @@ fn the_last_half_of_a_reserve_is_spent_on_no_bid_and_no_strangers_cancel() {
     net.run(1_000);
     assert!(!is_ordered(&mut net, 2));
     assert_eq!(refusal(&mut net, too_large()), Some(Reason::DiskFull));
+    let leg = harbourline_types::SweepLeg { limit: limit(0, Side::Buy, 10, 2), offers: Vec::new() };
+    let sweep = Action::Sweep { legs: vec![leg], fee: None };
+    assert_eq!(refusal(&mut net, sweep), Some(Reason::DiskFull));
     set_two_short(&mut net, false);
     assert_ne!(refusal(&mut net, too_large()), Some(Reason::DiskFull));
 
