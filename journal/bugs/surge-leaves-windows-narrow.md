@@ -19,4 +19,6 @@
 
 None is better, so none was kept, whatever it might do to the test's own rates. The valve has to be driven by load, and not by these times.
 
+[A valve that goes by load](../1780-a-valve-driven-by-load.md) passed this test in an early form, and failed it in the form that real machines needed. It was not kept.
+
 **Test.** `known_issue_two_seconds_after_a_greater_surge_an_order_waits_for_a_narrow_window` is that test, with the same rates and limits, and is now expected to fail. Only the 500 ms may fail: any other breach fails it with another message. On the faster processors the test passes whole.

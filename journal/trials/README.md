@@ -207,6 +207,8 @@ environment variables `CREDIT`, `ORDLAZY`, `REST`, `PRED` and `DEFER`.
 
 The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` is gone. `valve-that-hands-back.patch` has the brokers' half of a design that lost to it, to read only.
 
+`valve-by-load.patch` applies to `755f940d`. It has a valve that goes by a member's own work, with its tests and its pages of the manual. Eight tests failed with it on a later commit ([1780](../1780-a-valve-driven-by-load.md)).
+
 `hub-in-the-simulator.patch` applies to `674f6716`. Its ignored test `lab_hub` prints what becomes of a hub's orders in a surge (`SCENE=1`), a cut (`3`) or at half its speed (`5`). `V=1` shows each second ([1250](../1250-room-for-streams.md)).
 
 [keys/](keys/README.md) lets a key be renounced, changed and recovered.
