@@ -42,10 +42,13 @@ On forty machines, one run each, with takers that failed:
 | Load | 0.7.0 | This |
 |---|---|---|
 | The peak | None | None, on a form between early and late |
-| Three times the load: during, recovering, after | 51%; 22%; 2% | 64%; 56%; 18% |
+| Three times the load: during, recovering, after | 51%; 22%; 2%. A lock of 4.7 s | 64%; 56%; 18%. 8.3 s |
+| The same on other hosts, twice | | 73%; 83%; 69%. **12.8 s.** And 77%; 89%; 86%. **25 s,** with thousands unanswered after 20 s |
+| With smaller blocks after a late round | | 58%; 63%; 39%. 6.8 s |
+| With `block_bytes` at 48 KiB | | 45%; 13%; 12%. 4.8 s |
 | A hub member pauses: during, after | 3.5%; 0. And 35%; 7% | 18%; 9% |
 
-The suspect is the blocks of 512 KiB after a late round, which make bursts that lose packets. The simulator has no such loss.
+The suspect is the blocks of 512 KiB after a late round, which make bursts that lose packets. The last row of the surges bears that out. The simulator has no such loss, and it was wrong to drop that bound on its word and one run's.
 
 ## What failed, in order
 
