@@ -1,6 +1,6 @@
 # A cancel by client id misses the order behind a refused edit
 
-**Partly fixed.** It came with format 8, and needs no fault. A tester found it with `book8-cancel-misses-order-behind-a-refused-edit`.
+**Fixed.** It came with format 8, and needs no fault. A tester found it with `book8-cancel-misses-order-behind-a-refused-edit`.
 
 **How it showed.** A maker edited a post-only quote, keeping its client id, and cancelled by that id before the edit was answered. The edit would have taken, so the book refused it and kept the old quote. The cancel said that there was nothing to cancel, and the quote then traded. A reduction misses in the same way.
 
@@ -12,8 +12,10 @@ To end the old offer at once, beside the edit, would save a wait. It was not bui
 
 **Cost.** Such a cancel waits for a second fence and delay, and the offer can fill until its answer.
 
-**What stays.** A cancel, reduction or second edit that gives the refused edit's own id is about that order alone. It is told that this order was refused, or that there is nothing to replace, and the old offer stays. To close another order than the one that was signed would need a new rule in the audit, and was not tried. `known_issue_a_cancel_by_a_refused_edits_own_id_leaves_the_old_offer` shows it.
+**By the edit's own id.** Such a cancel or reduction was told that there was nothing to cancel, and the old offer stayed. To close the old offer for it was weighed, but every released client and proof takes the close of another order than the signed one for a lie. So the ledger files the refused edit as it does [a retry](cancel-of-a-retrys-id.md), and answers with the id to name instead. The libraries go on to that, also for an edit, at the cost of a second request. That holds for a day, so a cancel of a refused edit's id ends the old offer even if it is sent long afterwards.
 
-**Tests.** `a_cancel_follows_its_client_id_past_edits_that_the_book_refuses` and `a_reduction_follows_its_client_id_past_edits_that_the_book_refuses`, in `market`.
+**A second edit.** A tester's `record9-edit-is-told-an-open-order-is-gone` edited the old quote again, keeping its client id, while a post-only edit had that id. It was refused at once as `nothing_to_replace`, though the book then kept the quote. It now waits until the first has been ruled on.
+
+**Tests.** `a_cancel_follows_its_client_id_past_edits_that_the_book_refuses` and `a_reduction_follows_its_client_id_past_edits_that_the_book_refuses`, in `market`, and the two tests after those.
 
 A cancel that only waits for its order may now run again. So `only_an_action_that_has_changed_nothing_runs_again` uses a stop in its place.

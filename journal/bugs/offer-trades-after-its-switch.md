@@ -1,13 +1,11 @@
-# An offer trades for a while after its switch was due
+# An offer traded for a while after its switch was due
 
-**Open.**
+**Fixed.** Porting format 6's tests of switches found it ([1000](../1000-one-matching.md)), and a tester's `ledger-overdue-switches-let-offers-trade` showed it on real peers.
 
-**Found by** porting format 6's tests of switches ([1000](../1000-one-matching.md)). It is open.
+**How it showed.** An ioc that was placed just after a maker's switch was due still took the maker's offer. If the group was paused meanwhile, so did [one that was sent 2 s after that](../1450-the-earlier-testers-scripts.md#listed-bugs-and-limits).
 
-**How it shows.** An ioc that is placed just after a maker's switch was due still takes the maker's offer. If the group is paused meanwhile, so does [one that is sent 2 s after that](../1450-the-earlier-testers-scripts.md#listed-bugs-and-limits).
+**Cause.** A firing was an entry like a cancel-all, and waited for a fence and the market's delay from then on.
 
-**Cause.** A firing is an entry like a cancel-all (D13). It waits for one exchange with the market's other group and for the market's delay, and at most 4.5 s. Format 6 began that wait ahead of time. So it kept the time, but [passed earlier orders](lapsed-switch-passes-earlier-order.md), and was late for a switch of under 4.5 s.
+**Fix.** The stop carries the switch's time, and is ahead of every order that was escrowed later. [Entry 1700](../1700-a-switch-is-ahead-of-later-orders.md) has the options and the cost. The script's ioc now buys none of 7,000 offers.
 
-**What holds.** The switch's `SwitchDone` lists those trades, and the audit checks that list.
-
-**Tests.** In `market`: `session_switches::an_order_gets_nothing_once_the_firing_has_had_its_delay_and_one_exchange`. Expected to fail: `known_issues::known_issue_an_offer_trades_for_its_markets_delay_after_its_switch_was_due`.
+**Tests.** `one_book::lapses` in `market`, and the book's random test.

@@ -15,6 +15,8 @@ formats! {
         Sweep(Sweeping),
         Displace { market: u64, side: Side, offer: Id },
         Restore { market: u64, side: Side, offer: Id },
+        Veto { market: u64, order: Id, reason: Reason },
+        Warning { market: u64, owner: Key, due: Option<u64> },
     }
     #[derive(Copy)]
     pub struct Placing {
@@ -28,7 +30,7 @@ formats! {
     pub struct SweepingLeg { pub position: u16, pub price: u64, pub lots: u64, pub named: Vec<Id> }
     #[derive(Copy)] pub struct KeyMark(pub [u8; 10]);
     #[derive(Copy)] pub struct Serial { pub session: u32, pub place: u64 }
-    #[derive(Copy)] pub enum Scope { AllButFrom(Serial), SessionThrough(Serial) }
+    #[derive(Copy)] pub enum Scope { AllButFrom(Serial), SessionThrough(Serial), Switch { through: Option<Serial>, due: u64 } }
 
     pub struct Replies { pub replies: Vec<Word>, pub question: Option<u64>, pub time: u64 }
     /// The formats' `Reply`.
@@ -47,7 +49,7 @@ formats! {
         Entered(Ticket, Entry), Released(Ticket), Bound { picks: u16, fill: Result<FillId, Reason> },
         FillEnded(FillId), Unbound, Heard(u64), Down(Reason), Up, Waits { ticket: Ticket, holds: bool },
         Swept { picks: Vec<(u16, Pick)>, own_offers: Vec<Id> }, SweepEnded { ticket: Ticket, has_settled: bool },
-        Uncrosses, Barred(Ticket),
+        Uncrosses, Barred(Ticket), Vetoed(Ticket, Reason),
     }
     #[derive(Copy, PartialOrd, Ord)] pub struct Ticket { pub side: Side, pub number: u64 }
 }
@@ -70,6 +72,28 @@ impl Entry {
         }
     }
 
+    /// The time that it carries, if it is a switch's stop (D13).
+    pub fn due(&self) -> Option<u64> {
+        if let Self::Stop { scope: Scope::Switch { due, .. }, .. } = *self {
+            Some(due)
+        } else {
+            None
+        }
+    }
+
+    /// When the bid, or the sweep that buys, was escrowed.
+    pub fn buyers_date(&self) -> Option<u64> {
+        match self {
+            Self::Sweep(sweep) => (sweep.side == Side::Buy).then_some(sweep.escrowed_at),
+            entry => entry.placing().filter(|it| it.limit.side == Side::Buy).map(|it| it.date),
+        }
+    }
+
+    /// Whether it is a sale that was escrowed at `due` or later.
+    pub fn is_sale_from(&self, due: u64) -> bool {
+        self.placing().is_some_and(|it| it.limit.side == Side::Sell && due <= it.date)
+    }
+
     /// Whether it waits for the delay and any fence, as all do on which an offer's end hangs (D8, D10).
     pub fn is_end(&self) -> bool {
         self.target().is_some() || matches!(self, Self::Stop { .. } | Self::Restore { .. })
@@ -84,6 +108,7 @@ impl Scope {
         match self {
             Self::AllButFrom(first) => !is_from(order, first),
             Self::SessionThrough(last) => is_from(last, order),
+            Self::Switch { through, .. } => through.is_none_or(|last| is_from(last, order)),
         }
     }
 }

@@ -303,6 +303,9 @@ fn book_records() -> Vec<Record> {
         Entry::Revoked { market, owner, key: signer },
         Entry::Displace { market, side, offer: maker },
         Entry::Restore { market, side, offer: maker },
+        stop(book::Scope::Switch { through: Some(serial), due: TIME }),
+        Entry::Veto { market, order, reason: Reason::Stopped },
+        Entry::Warning { market, owner, due: Some(TIME) },
     ];
     let pick = book::Pick { maker, price, lots };
     let swept = book::Swept { fill, party, picks: vec![(1, pick)], own_offers: vec![maker] };
@@ -351,6 +354,8 @@ fn book_records() -> Vec<Record> {
         Move::Waits { ticket, holds: true },
         Move::Swept { picks: vec![(1, pick)], own_offers: vec![maker] },
         Move::SweepEnded { ticket, has_settled: true },
+        Move::Barred(ticket),
+        Move::Vetoed(ticket, Reason::MarketHalted),
     ];
     let replies = book::Replies { replies: replies.collect(), question: Some(5), time: TIME };
     let sent =

@@ -36,6 +36,7 @@ impl Exchange {
             self.sweeps.next_timer(),
             self.members.next_timer(),
             self.accounts.next_timer(),
+            self.next_warning(),
             self.next_expiry(),
         ];
         due.into_iter().flatten().min().filter(|_| !self.upgrade.has_ended())
@@ -69,6 +70,11 @@ impl Exchange {
             Input::Membership(Membership::Motion(signed)) => self.take_motion(seat, signed, out),
             Input::Membership(Membership::Lineage(lineage)) => {
                 self.members.take_lineage(&mut self.cx, seat, lineage)
+            }
+            Input::Membership(Membership::Passed(bids)) => {
+                let agreed =
+                    self.members.passed.hear(seat, bids, |bid| self.offers.slot_of(bid).is_some());
+                self.end_passed(None, agreed, out)
             }
             Input::Membership(input) => {
                 self.members.take(&mut self.cx, (seat, input), out);
@@ -106,6 +112,9 @@ impl Exchange {
             if let Some(event) = self.cx.engine.poll() {
                 self.take_event(event, out);
             } else if let Some(slot) = self.offers.next_stirred() {
+                if let Some(order) = self.offers.get(slot).map(|offer| offer.key) {
+                    self.decide_reductions(order, out);
+                }
                 if self.offers.get(slot).is_some() {
                     self.review_order(slot, out);
                 }
@@ -281,6 +290,7 @@ impl Machine for Exchange {
         self.resume_actions(out);
         self.publish_feeds(out);
         self.send_replies(out);
+        self.warn_keepers(out);
         self.send_entries(out);
         self.end_if_quiet(out);
         self.close_books(out);

@@ -5,7 +5,9 @@ use crate::{Config, space};
 use anyhow::Result;
 use harbourline_store::{Archive, IsGenuine, Options, Store};
 use harbourline_types::io::{DiskReply, Event, Recovered};
-use harbourline_types::{Genesis, GroupId, PeerId, PublicKey, StoredCommit, Verifier, codec};
+use harbourline_types::{
+    Genesis, GroupId, PeerId, PublicKey, SignedExport, StoredCommit, Verifier, codec,
+};
 use std::sync::Arc;
 
 /// Whatever the disk has to say goes to `handle`.
@@ -40,6 +42,17 @@ pub fn open(
     let report = move |space| readings.send(event(DiskReply::Space(space)));
     space::watch(config.data_dir.clone(), options.reserve, report)?;
     Ok((store, recovered))
+}
+
+/// The commits before an upgrade, newest first, if the group has had no checkpoint since.
+pub fn ending(store: &Store, recovered: &Recovered) -> impl Iterator<Item = StoredCommit> + use<> {
+    let is_of_rows = recovered.checkpoint.as_ref().is_some_and(|it| it.manifest.is_empty());
+    let export = recovered.export.as_ref().filter(|_| is_of_rows);
+    let last = export
+        .and_then(|it| codec::decode::<SignedExport>(it).ok())
+        .map_or(0, |it| it.export.height);
+    let mut history = store.inspector().lookup();
+    (1..=last).rev().map_while(move |height| codec::decode(&history.read(height, 1, 0).pop()?).ok())
 }
 
 fn is_genuine(genesis: Arc<Genesis>, group: GroupId) -> IsGenuine {

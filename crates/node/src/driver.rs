@@ -122,7 +122,9 @@ impl Driver {
         net.is_held = recovered.is_empty()
             && !config.has_roster_file()
             && survey::needed(&genesis, group) > 0;
+        let ending = disk::ending(&store, &recovered);
         let mut peer = Peer::open(setup, recovered, clock.now())?.holding_statuses();
+        peer.recall_ending(ending);
         if net.is_held {
             peer.await_members(true);
             survey::spawn(config.clone(), genesis, group, handle.clone())?;

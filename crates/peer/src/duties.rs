@@ -23,6 +23,8 @@ const FEW_ACTIONS: u64 = 10_000;
 pub struct Duties {
     pub key: SecretKey,
     pub disclosure: Disclosure,
+    /// As [`Membership::Passed`].
+    pub passed: Vec<ActionId>,
     /// The ledger's revision, this member's readiness and its group's lack of space when it last looked, and
     /// when that was.
     seen: Option<(u64, bool, Shortage)>,
@@ -40,6 +42,7 @@ impl Duties {
         Duties {
             key,
             disclosure,
+            passed: Vec::new(),
             seen: None,
             looked_at: 0,
             makes_room_at: None,
@@ -147,6 +150,9 @@ impl Peer {
         let (upgrade, staged) = (ledger.upgrade(), self.time_to_upgrade());
         let is_news = upgrade.is_trading() && upgrade.staged[by.index()] != staged;
         let words = words.chain(is_news.then_some(Membership::Upgrade(staged)));
+        let passed =
+            Some(&self.duties.passed).filter(|it| !it.is_empty() && !members.passed.has_heard(by));
+        let words = words.chain(passed.cloned().map(Membership::Passed));
         let approval = members.to_approve(by).map(|replacement| {
             let signature = self.duties.key.sign(&replacement.message(self.cx.genesis.id()));
             Input::Approval(Approval { replacement: replacement.clone(), by, signature })

@@ -9,7 +9,7 @@ use harbourline_replica::Phase;
 use harbourline_types::io::{DiskOp, Effect};
 use harbourline_types::{
     AT_ONCE, Bytes, Digest, Export, Micros, Millis, QUORUM, Rules, SEATS, Seat, Signature,
-    SignedExport,
+    SignedExport, StoredCommit,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,11 @@ impl Peer {
     /// Has its export name a later format than the next (V3).
     pub fn export_for(&mut self, format: Rules) {
         self.upgrader.next = format;
+    }
+
+    /// Gives it the last `commits` before the upgrade that it has just had, newest first (D25).
+    pub fn recall_ending(&mut self, commits: impl Iterator<Item = StoredCommit>) {
+        self.duties.passed = harbourline_market::passed_bids(commits);
     }
 
     /// Sets the time at which this member's operator wants the next format, or withdraws it (V1).

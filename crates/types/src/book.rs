@@ -72,6 +72,19 @@ pub enum Entry {
         side: Side,
         offer: ActionId,
     },
+    /// If the replacement `order` still waits, it is to end its old offer and place nothing (D12).
+    Veto {
+        market: MarketId,
+        order: ActionId,
+        reason: Reason,
+    },
+    /// A switch of the owner's bids is about to be due, or no longer is. A later sale that meets them waits to hear
+    /// whether it has fired (D13).
+    Warning {
+        market: MarketId,
+        owner: Account,
+        due: Option<Millis>,
+    },
 }
 
 /// Orders rival sweeps: the time of escrow, which retries keep, and then the id (C5).
@@ -139,13 +152,19 @@ pub enum Scope {
     AllButFrom(Serial),
     /// Only those that this session signed up to here (O18).
     SessionThrough(Serial),
+    /// A switch's: those that one session signed up to here, or else all. The stop waits for no delay past `due`,
+    /// and is ahead of every order that is dated from then on (D13).
+    Switch { through: Option<Serial>, due: Millis },
 }
 
 impl Scope {
     pub fn covers(self, order: Serial) -> bool {
         match self {
             Scope::AllButFrom(first) => order.follows(first) != Some(true),
-            Scope::SessionThrough(last) => last.follows(order) == Some(true),
+            Scope::SessionThrough(last) | Scope::Switch { through: Some(last), .. } => {
+                last.follows(order) == Some(true)
+            }
+            Scope::Switch { through: None, .. } => true,
         }
     }
 }
@@ -158,7 +177,9 @@ impl Entry {
             | Entry::Reduce { market, .. }
             | Entry::Revoked { market, .. }
             | Entry::Displace { market, .. }
-            | Entry::Restore { market, .. } => *market,
+            | Entry::Restore { market, .. }
+            | Entry::Veto { market, .. }
+            | Entry::Warning { market, .. } => *market,
             Entry::Replace(replacing) => replacing.order.limit.market,
             Entry::Stop(stop) => stop.market,
             Entry::Sweep(sweep) => sweep.market,
@@ -183,6 +204,30 @@ impl Entry {
         }
     }
 
+    /// The time that it carries, if it is a switch's stop (D13).
+    pub fn due(&self) -> Option<Millis> {
+        let Entry::Stop(stop) = self else { return None };
+        if let Scope::Switch { due, .. } = stop.scope { Some(due) } else { None }
+    }
+
+    /// When its delay is over, if any other end's would be at `time`.
+    pub fn delayed_until(&self, time: Millis) -> Millis {
+        self.due().map_or(time, |due| due.clamp(1, time))
+    }
+
+    /// When the bid, or the sweep that buys, was escrowed.
+    pub fn buyers_date(&self) -> Option<Millis> {
+        match self {
+            Entry::Sweep(sweep) => (sweep.side == Side::Buy).then_some(sweep.escrowed_at),
+            entry => entry.placing().filter(|new| new.limit.side == Side::Buy).map(|new| new.date),
+        }
+    }
+
+    /// Whether it is a sale that was escrowed at `due` or later. A sweep is none, since it can try again.
+    pub fn is_sale_from(&self, due: Millis) -> bool {
+        self.placing().is_some_and(|new| new.limit.side == Side::Sell && due <= new.date)
+    }
+
     /// Whether only format 7 made it, in which an order ended the offers of its owner's that it met.
     pub fn is_obsolete(&self) -> bool {
         matches!(self, Entry::Revoked { .. } | Entry::Displace { .. } | Entry::Restore { .. })
@@ -192,8 +237,20 @@ impl Entry {
     pub fn is_end(&self) -> bool {
         !matches!(
             self,
-            Entry::Place { .. } | Entry::Revoked { .. } | Entry::Sweep(_) | Entry::Displace { .. }
+            Entry::Place { .. }
+                | Entry::Revoked { .. }
+                | Entry::Sweep(_)
+                | Entry::Displace { .. }
+                | Entry::Veto { .. }
+                | Entry::Warning { .. }
         )
+    }
+}
+
+impl Reason {
+    /// Whether a book that is down for this reason places no replacement (D12).
+    pub fn closes_market(&self) -> bool {
+        matches!(self, Reason::MarketHalted | Reason::MarketDelisted)
     }
 }
 
@@ -385,6 +442,8 @@ pub enum Move {
     Uncrosses,
     /// This entry, which is released next, may not take. It has lost its turn, or has no room to wait (D12, D24).
     Barred(Ticket),
+    /// This order, which is released next, places nothing, for this reason (D12).
+    Vetoed(Ticket, Reason),
 }
 
 /// A new order that would have to wait behind this many orders and sweeps is refused (D24).

@@ -9,7 +9,7 @@ mod rulings;
 
 pub use rulings::Untold;
 
-use crate::violation::Check;
+use crate::violation::{Check, fault};
 use harbourline_types::book::{Entry, Pick, Picks, Ruling, Sweeping, Ticket};
 use harbourline_types::{ActionId, FillId, Lots, MarketId, Millis, Reason};
 
@@ -51,6 +51,9 @@ pub trait Rules: Send {
     fn enter(&mut self, ticket: Ticket, entry: Entry, wait: Wait) -> Check;
     fn note_wait(&mut self, ticket: Ticket, holds: bool) -> Check;
     fn bar(&mut self, ticket: Ticket) -> Check;
+    fn veto(&mut self, ticket: Ticket, _: Reason) -> Check {
+        Err(fault!(Priority, "{ticket:?} is vetoed, which these rules do not allow"))
+    }
     fn release(&mut self, ticket: Ticket) -> Check;
     fn uncross(&mut self) -> Check;
     /// Makes the next `count` picks, which must have one taker.

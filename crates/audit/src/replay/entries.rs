@@ -9,8 +9,8 @@ use crate::summary::spot;
 use crate::violation::{Check, fault, require};
 use harbourline_types::book::{Entries, Entry, Placing, Scope, Stop};
 use harbourline_types::{
-    Action, ActionId, FillId, GroupId, KeyMark, Limit, Lots, MarketId, MarketState, Millis, Party,
-    Serial, Side, TimeInForce,
+    Account, Action, ActionId, FillId, GroupId, Height, KeyMark, Limit, Lots, MarketId,
+    MarketState, Millis, Party, PublicKey, Serial, Side, TimeInForce,
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -44,6 +44,8 @@ pub(super) struct Edit {
     pub entry: u64,
     /// Whether its key could sign it when it was admitted.
     had_rights: bool,
+    /// That key if it is a granted one, and where it had last been revoked.
+    delegate: Option<(PublicKey, Height)>,
     old: Option<ActionId>,
 }
 
@@ -75,6 +77,7 @@ impl Replay {
     pub(super) fn expect_edit(&mut self, signing: Signing, signed: &Signed) {
         let Party { order: id, owner } = signing.order.party;
         let had_rights = self.check_rights(id, owner, signed).is_ok();
+        let delegate = signed.delegate.map(|key| (key, self.actions.keys.revoked_at(owner, key)));
         let Unentered { edits, numbers, forget_at, .. } = &mut self.unentered;
         if edits.len() + numbers.len() >= *forget_at {
             let is_under_way =
@@ -85,14 +88,22 @@ impl Replay {
         }
         self.orders.arrivals += 1;
         let old = signing.replaces.map(|(old, _)| old);
-        numbers.insert(id, Edit { number: self.orders.arrivals, entry: 0, had_rights, old });
+        numbers
+            .insert(id, Edit { number: self.orders.arrivals, entry: 0, had_rights, delegate, old });
         edits.insert(id, signing);
     }
 
-    /// Whether `id` is a replacement that was entered by right. It can then no longer fail (D10).
-    pub(super) fn is_entered_by_right(&self, id: &ActionId) -> bool {
+    /// Whether `id` is a replacement that was entered by right. It outlasts its key's expiry, and in format 7
+    /// its revocation (D12).
+    pub(super) fn is_entered_by_right(&self, id: &ActionId, owner: Account) -> bool {
         let Unentered { edits, numbers, .. } = &self.unentered;
-        numbers.get(id).is_some_and(|edit| edit.had_rights) && !edits.contains_key(id)
+        let is_revoked = |(key, before)| {
+            self.rules.has(Rule::OneLine) && self.actions.keys.revoked_at(owner, key) > before
+        };
+        numbers
+            .get(id)
+            .is_some_and(|edit| edit.had_rights && !edit.delegate.is_some_and(is_revoked))
+            && !edits.contains_key(id)
     }
 
     /// An order has its receipt.
@@ -161,6 +172,19 @@ impl Replay {
                 let is_asked = match scope {
                     Scope::AllButFrom(_) => self.stops.enter(&owner, market),
                     Scope::SessionThrough(last) => self.has_lapsed(owner, last),
+                    Scope::Switch { through, due } => {
+                        let (has_fired, timing) = match through {
+                            Some(last) => {
+                                (self.has_lapsed(owner, last), self.first_lapse(owner, last))
+                            }
+                            None => (self.stops.enter(&owner, market), self.first_firing(&owner)),
+                        };
+                        let delay = self.genesis.cancel_wait(market).delay;
+                        let is_timely = |(set_at, first): (Millis, Millis)| {
+                            first.max(set_at.saturating_add(delay)) <= due
+                        };
+                        has_fired && timing.is_some_and(is_timely)
+                    }
                 };
                 require!(is_asked, StaysFillable, "{owner}'s offers are stopped without cause");
                 Ok(())
@@ -169,7 +193,10 @@ impl Replay {
                 self.evidence.passed.insert(*offer);
                 Ok(())
             }
-            Entry::Revoked { .. } | Entry::Sweep(_) => Ok(()),
+            Entry::Revoked { .. }
+            | Entry::Sweep(_)
+            | Entry::Veto { .. }
+            | Entry::Warning { .. } => Ok(()),
         }
     }
 

@@ -248,6 +248,7 @@ impl Replay {
             Move::Down(reason) => book.rules.set_down(Some(reason)),
             Move::Uncrosses => book.rules.uncross()?,
             Move::Barred(ticket) => book.rules.bar(ticket)?,
+            Move::Vetoed(ticket, reason) => book.rules.veto(ticket, reason)?,
             Move::Up => book.rules.set_down(None),
             Move::Waits { ticket, holds } => book.rules.note_wait(ticket, holds)?,
             Move::Swept { picks, own_offers } => {
@@ -267,7 +268,8 @@ impl Replay {
 
     /// Whatever a sender says, its entries concern only its own bids (D20).
     fn check_bid(&self, sender: GroupId, entry: &Entry) -> Check {
-        let target = entry.target();
+        let target =
+            if let Entry::Veto { order, .. } = entry { Some(*order) } else { entry.target() };
         let is_bid = |new: &harbourline_types::book::Placing| {
             new.party.order.group == sender && new.limit.side == Side::Buy
         };
@@ -285,7 +287,11 @@ impl Replay {
         let is_cut_off = book.rules.down() == Some(Reason::GroupUnreachable);
         let is_delayed = wait.delay > 1 && !(ticket.side == Side::Buy && is_cut_off);
         Wait {
-            delayed_until: if is_delayed { self.time.saturating_add(wait.delay) } else { 0 },
+            delayed_until: if is_delayed {
+                entry.delayed_until(self.time.saturating_add(wait.delay))
+            } else {
+                0
+            },
             fence: (ticket.side == Side::Sell && entry.is_end()).then_some((question, lapses)),
         }
     }

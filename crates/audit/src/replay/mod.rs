@@ -183,8 +183,11 @@ impl Replay {
             }
             // A replacement that is not placed has an empty receipt (O10).
             Record::Escrowed(receipt) if receipt.amount == 0 => self.escrowed(&receipt),
-            // One that was entered before a halt rests all the same (D17).
-            Record::Escrowed(receipt) if self.is_entered_by_right(&receipt.id) => {
+            // In format 7, one that was entered before a halt rested all the same.
+            Record::Escrowed(receipt)
+                if !self.rules.has(Rule::OneLine)
+                    && self.is_entered_by_right(&receipt.id, receipt.owner) =>
+            {
                 self.escrowed(&receipt)
             }
             Record::Escrowed(receipt) => {

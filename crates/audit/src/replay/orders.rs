@@ -417,7 +417,7 @@ impl Replay {
         let Escrowed { id, owner, amount, .. } = *receipt;
         let mut signed = self.actions.run(id, &owner, self.time)?;
         // Only a replacement that is not placed escrows nothing.
-        if amount > 0 && !self.is_entered_by_right(&id) {
+        if amount > 0 && !self.is_entered_by_right(&id, owner) {
             self.check_rights(id, owner, &signed)?;
         }
         if self.actions.is_barred(id, owner) {

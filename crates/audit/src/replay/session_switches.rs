@@ -12,6 +12,10 @@ struct Switch {
     /// The highest sequence number that has set it, and the same when it was last due.
     through: Option<u64>,
     lapsed_through: Option<u64>,
+    /// When a setting last changed it.
+    set_at: Millis,
+    /// That time and `due`, when it first lapsed.
+    first_lapse: Option<(Millis, Millis)>,
 }
 
 #[derive(Default)]
@@ -20,6 +24,11 @@ pub(super) struct SessionSwitches(Map<(Account, u32), Switch>);
 impl Switch {
     fn ends_through(&self, now: Millis) -> Option<u64> {
         if self.due <= now { self.through } else { self.lapsed_through }
+    }
+
+    fn first_lapse(&self, now: Millis) -> Option<(Millis, Millis)> {
+        let has_lapsed = self.through.is_some() && self.due <= now;
+        self.first_lapse.or(has_lapsed.then_some((self.set_at, self.due)))
     }
 }
 
@@ -38,7 +47,10 @@ impl Replay {
         at: Millis,
     ) {
         let old = self.session_switch(owner, by.session).unwrap_or_default();
+        let is_news = old.due < at || old.through < Some(by.sequence);
         let switch = Switch {
+            set_at: if is_news { self.time } else { old.set_at },
+            first_lapse: old.first_lapse(self.time),
             due: old.due.max(at),
             set_by: delegate.map(|key| (key, self.at.height)),
             through: old.through.max(Some(by.sequence)),
@@ -52,6 +64,11 @@ impl Replay {
         let (session, place) = last.into();
         let switch = self.session_switch(owner, session);
         switch.is_some_and(|it| place.checked_sub(1) <= it.ends_through(self.time))
+    }
+
+    /// As [`Replay::first_firing`].
+    pub(super) fn first_lapse(&self, owner: Account, last: Serial) -> Option<(Millis, Millis)> {
+        self.session_switch(owner, last.session())?.first_lapse(self.time)
     }
 
     /// Whether the switch of the order's session has been due since it guarded that.

@@ -8,7 +8,8 @@ use crate::{
 };
 use harbourline_types::limits::MAX_FINISHED;
 use harbourline_types::{
-    Account, Action, ActionId, FillId, Finished, Form, MarketId, Millis, PublicKey, Rules, Stamp,
+    Account, Action, ActionId, FillId, Finished, Form, KeyMark, MarketId, Millis, PublicKey, Rules,
+    Stamp,
 };
 
 /// After so many later stops of its market, a ledger may know only a stop's height and not its session.
@@ -37,6 +38,8 @@ struct Stop {
     stamp: Option<Stamp>,
     /// The granted key that signed it, under rules by which its number bars nothing once that is revoked.
     delegate: Option<PublicKey>,
+    /// Its key, under rules by which the numbers of other granted keys spare nothing.
+    signer: Option<KeyMark>,
     /// The number of the last order that was escrowed before it.
     through: u64,
     height: u64,
@@ -55,14 +58,17 @@ struct Stop {
 
 impl Stop {
     fn covers(&self, order: &Order) -> bool {
-        order.number <= self.through && self.is_for(order) && !self.spares(order.origin)
+        order.number <= self.through && self.is_for(order) && !self.spares(order)
     }
 
     /// Whether its own session signed the order later.
-    fn spares(&self, order: Origin) -> bool {
+    fn spares(&self, &Order { origin: order, signer, .. }: &Order) -> bool {
         let both = self.stamp.zip(order.stamp).filter(|(own, its)| own.session == its.session);
         both.zip(self.seen).is_some_and(|((own, its), seen)| {
-            !precedes(its, own) && order.height > seen && !self.earlier.contains(&order.id)
+            self.signer.is_none_or(|it| [it, KeyMark::OWNER].contains(&signer))
+                && !precedes(its, own)
+                && order.height > seen
+                && !self.earlier.contains(&order.id)
         })
     }
 
@@ -239,6 +245,7 @@ impl Replay {
             acknowledged: false,
             stamp,
             delegate,
+            signer: (self.rules >= Rules(8)).then(|| KeyMark::of_signer(&owner, delegate)),
             through,
             height,
             seen,

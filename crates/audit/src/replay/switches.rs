@@ -32,6 +32,9 @@ struct Switch {
     stopped_again: Option<Vec<MarketId>>,
     /// How often the founders' word has fired it, unless it has been set here (L9).
     heeded: u32,
+    set_at: Millis,
+    /// That time and `due` at its first firing, or zeros if history has dropped them.
+    first_firing: Option<(Millis, Millis)>,
 }
 
 /// Those of the accounts that have ever set one.
@@ -98,6 +101,12 @@ impl Replay {
             || self.switches.firings >= FIRED_FIRST && (self.switch_is_unknown(owner) || is_armed())
     }
 
+    /// When the switch had been set at its first firing, and for what time. No stop of it carries an earlier time (D13).
+    /// A later firing proves no more, since a keeper may still have the first one's stop in its queue.
+    pub(super) fn first_firing(&self, owner: &Account) -> Option<(Millis, Millis)> {
+        self.switches.all.get(owner)?.first_firing
+    }
+
     /// Whether the owner's switch may close the order with this `arrival`.
     pub(super) fn switch_covers(&self, owner: &Account, arrival: u64) -> bool {
         let through = self.switches.all.get(owner).and_then(|it| it.fired_through);
@@ -139,7 +148,7 @@ impl Replay {
         }
         // The first rules fired switches with no record.
         switch.is_armed = self.rules.has(Rule::Stops);
-        (switch.stopped_again, switch.heeded) = (None, 0);
+        (switch.stopped_again, switch.heeded, switch.set_at) = (None, 0, self.time);
         switch.spell = self.accounts.spell(&owner);
         Ok(())
     }
@@ -172,6 +181,9 @@ impl Replay {
             let switch = self.switches.all.entry(*owner).or_default();
             switch.heeded = heeded.unwrap_or(0);
             switch.due = switch.due.filter(|_| !is_unknown);
+            switch
+                .first_firing
+                .get_or_insert(switch.due.map_or((0, 0), |due| (switch.set_at, due)));
             (switch.is_armed, switch.spell) = (false, self.accounts.spell(owner));
             switch.fired_through = Some(self.orders.arrivals);
             let is_short = switch.due.is_some_and(|due| due < switch.held_until);

@@ -16,6 +16,8 @@ pub struct Early {
     ripe: BTreeSet<u64>,
     /// Those in the line whose waits are over, until their places have been looked at.
     ripe_in_line: BTreeSet<u64>,
+    /// The stops of asks' switches, by the times that they carry.
+    by_due: BTreeMap<(Millis, u64), Wait>,
     pub passed: Wait,
     /// The wait of each side's last end.
     pub last: [Wait; 2],
@@ -35,6 +37,8 @@ impl Early {
     }
 
     pub fn insert(&mut self, (number, side): (u64, Side), wait: Wait, waiter: Option<Waiter>) {
+        let due = waiter.as_ref().and_then(|it| it.entry.due()).filter(|_| side == Side::Sell);
+        self.by_due.extend(due.map(|due| ((due, number), wait)));
         self.all.insert(number, (side, waiter.map(Box::new)));
         self.file(number, wait);
     }
@@ -70,11 +74,24 @@ impl Early {
         self.ripe.extend(skipped.map(|(_, number)| number));
     }
 
+    /// Ends the waits of the asks' switches that were due by `date`, and says whether there were any.
+    pub fn hasten(&mut self, date: Millis) -> bool {
+        for ((_, number), wait) in self.by_due.extract_if(..=(date, u64::MAX), |_, _| true) {
+            self.by_fence.remove(&(wait.fence, number, wait.until));
+            self.by_time.remove(&(wait.until, number));
+            self.ripe.insert(number);
+        }
+        self.has_ripe()
+    }
+
     /// The first whose wait is over, and that has yet to join the line.
     pub fn pop_ripe(&mut self) -> Option<Waiter> {
         while let Some(number) = self.ripe.pop_first() {
             match self.all.remove(&number) {
-                Some((_, Some(waiter))) => return Some(*waiter),
+                Some((_, Some(waiter))) => {
+                    waiter.entry.due().map(|due| self.by_due.remove(&(due, number)));
+                    return Some(*waiter);
+                }
                 _ => _ = self.ripe_in_line.insert(number),
             }
         }

@@ -8,12 +8,24 @@ use super::{Arrival, Turn, Waiter};
 use crate::orders::place;
 use crate::{Book, Event, VISIT, Wait};
 use harbourline_types::book::{Entry, Placing, Ticket};
-use harbourline_types::{Side, TimeInForce};
+use harbourline_types::{ActionId, Reason, Side, TimeInForce};
 use std::collections::{BTreeSet, VecDeque};
 
 impl Book {
+    /// Has a replacement place nothing when its turn comes. It must be waiting, or be sure to come. This does no work, so
+    /// it can be said at any moment, and holds from then on.
+    pub fn veto(&mut self, side: Side, order: ActionId, reason: Reason) {
+        self.state.line.vetoes.entry((side, order)).or_insert(reason);
+    }
+
     pub(crate) fn arrive(&mut self, ticket: Ticket, entry: &Entry, wait: Wait) {
         if self.is_nonsense(ticket, entry) {
+            return self.emit(Event::Done(ticket));
+        } else if let Entry::Veto { order, reason, .. } = *entry {
+            if self.state.line.creates.contains(&(ticket.side, order)) {
+                self.veto(ticket.side, order, reason);
+            }
+            self.emit(Event::Released(ticket));
             return self.emit(Event::Done(ticket));
         }
         let (number, line) = (self.next_number(), &mut self.state.line);
@@ -69,7 +81,7 @@ impl Book {
             self.confirm_places();
         } else if line.rising.is_some() {
             self.come_up();
-        } else {
+        } else if !line.let_switches_pass() {
             match line.arrivals.pop_front() {
                 Some(Arrival::Entry(waiter)) => self.admit(waiter),
                 Some(Arrival::Passed(passed)) => line.early.pass(passed),
@@ -82,7 +94,9 @@ impl Book {
         self.state.looks += VISIT;
         let wait = waiter.wait;
         let (number, side, now) = (waiter.number, waiter.ticket.side, self.state.now);
-        if !waiter.entry.is_end() {
+        if let Entry::Warning { owner, due, .. } = waiter.entry {
+            return self.take_warning(waiter.ticket, owner, (due, wait.until));
+        } else if !waiter.entry.is_end() {
             return self.state.line.unseen.push_back(Waiter { placed_at: Some(now), ..waiter });
         } else if !self.keeps_turn(&waiter) {
             waiter.turn = Turn::None;
@@ -91,7 +105,11 @@ impl Book {
         if let Entry::Stop(stop) = &waiter.entry {
             line.stops.insert((side, stop.owner), (number, stop.scope));
         }
-        let last = std::mem::replace(&mut line.early.last[side as usize], wait);
+        // A switch's stop may wait less than the ends before it.
+        let last = match waiter.entry.due().is_some() && wait.until > 0 {
+            true => wait,
+            false => std::mem::replace(&mut line.early.last[side as usize], wait),
+        };
         if wait.until < last.until && side == Side::Buy {
             // A sender that was cut off waits for no delay, and its ends keep their order (D17).
             line.early.skip_delays(side);
@@ -101,7 +119,7 @@ impl Book {
         }
         let line = &mut self.state.line;
         if line.early.has_passed(wait) && !line.early.has_ripe() {
-            line.unseen.push_back(Waiter { placed_at: Some(now), ..waiter });
+            line.join_at_once(Waiter { placed_at: Some(now), ..waiter });
         } else if waiter.turn == Turn::Kept {
             line.early.insert((number, side), wait, None);
             line.unseen.push_back(waiter);
@@ -171,8 +189,9 @@ impl Book {
         let (mut moved, mut back) = (Shadow::default(), VecDeque::new());
         for mut waiter in waiters {
             let names = waiter.touch.names_only();
-            if moving.contains(&waiter.number) || waiter.placed_at.is_some() && moved.blocks(&names)
-            {
+            // A switch's stop may have its place before the edit's wait is over, and keeps that (D13).
+            let may_follow = waiter.placed_at.is_some() && waiter.entry.due().is_none();
+            if moving.contains(&waiter.number) || may_follow && moved.blocks(&names) {
                 self.lose_turn(&mut waiter);
                 moved.add(&names);
                 back.push_back(waiter);
@@ -180,6 +199,8 @@ impl Book {
                 self.state.line.seen.push_back(waiter);
             }
         }
+        // An end that came between two edits has joined behind both.
+        back.make_contiguous().sort_by_key(|waiter| waiter.number);
         self.state.line.seen.append(&mut back);
         self.state.line.note_change();
     }

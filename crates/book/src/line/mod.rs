@@ -14,13 +14,16 @@ mod outlook;
 mod rising;
 mod scanning;
 mod shadow;
+mod switches;
 mod yielding;
+
+pub use switches::MOST_WARNINGS;
 
 use crate::Wait;
 use crate::order::Order;
 use early::Early;
 use harbourline_types::book::{Entry, Scope, Ticket};
-use harbourline_types::{Account, ActionId, Lots, Millis, Side};
+use harbourline_types::{Account, ActionId, Lots, Millis, Reason, Side};
 use rising::Rising;
 use serde::{Deserialize, Serialize};
 use shadow::{Shadow, Touch};
@@ -88,6 +91,10 @@ pub struct Line {
     count: usize,
     creates: BTreeSet<(Side, ActionId)>,
     sweeps: BTreeSet<u64>,
+    /// By the owners of bids.
+    warnings: BTreeMap<Account, switches::Warning>,
+    /// The orders that are to place nothing.
+    vetoes: BTreeMap<(Side, ActionId), Reason>,
     /// Each owner's last stop here.
     stops: BTreeMap<(Side, Account), (u64, Scope)>,
 }

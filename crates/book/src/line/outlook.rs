@@ -63,23 +63,13 @@ impl Book {
             let old = &self.orders[slot];
             outlook.touch.ends = Some((side, place(old)));
             outlook.marks.push((slot, old.free()));
-            if self.is_sized_by_ties(entry, old) {
+            // An edit is sized once, so it waits to learn whether sweeps' picks of its order come back. Otherwise any
+            // stranger's failing sweep could shrink it.
+            if matches!(entry, Entry::Replace(_)) {
                 outlook.ties.extend(self.state.ties.on(old).map(|(_, tied)| tied));
             }
         }
         outlook
-    }
-
-    /// An edit is sized once, so it waits to learn whether sweeps' picks of its order come back. Otherwise any
-    /// stranger's failing sweep could shrink it, or turn a reduction into a cancel.
-    fn is_sized_by_ties(&self, entry: &Entry, old: &Order) -> bool {
-        match *entry {
-            Entry::Reduce { lots, .. } => {
-                let untied = old.picked - self.state.ties.lots_of(old);
-                untied < lots && lots <= old.picked && lots < old.size
-            }
-            _ => matches!(entry, Entry::Replace(_)),
-        }
     }
 
     /// An edit whose old order has yet to be placed counts with its whole size.
@@ -117,7 +107,8 @@ impl Book {
         let limit = (level(side, order.price), u64::MAX);
         let best_tied = self.best_tied(side).filter(|best| *best <= limit);
         // Its first offer says all, if it is sure to wait or sure not to.
-        let is_sure = is_blurred || is_plain && is_clear && best_tied.is_none();
+        let is_sure = is_blurred
+            || is_plain && is_clear && best_tied.is_none() && !self.state.line.has_warnings(side);
         let size = if is_sure { order.picked + 1 } else { order.size };
         let plan = self.plan_past_dead(&Order { size, ..*order }, &[]);
         // It would go further if a sweep picked its owner's offer, so it marks that too.

@@ -8,7 +8,7 @@ use crate::orders::place;
 use crate::sweeps::Tried;
 use crate::taking::Running;
 use crate::{Book, Event};
-use harbourline_types::book::{Ending, Entry, MOST_WAITING_ORDERS, Ruling, Sweeping};
+use harbourline_types::book::{Entry, MOST_WAITING_ORDERS, Sweeping};
 use harbourline_types::{Millis, Reason, Side};
 
 impl Book {
@@ -48,8 +48,9 @@ impl Book {
         {
             outlook = self.outlook(&waiter);
         }
+        let warned = self.warned_until(&waiter, &outlook);
         let (line, now) = (&mut self.state.line, self.state.now);
-        let doubt = self.state.ties.awaited_until(&outlook.ties, waiter.placed_at);
+        let doubt = self.state.ties.awaited_until(&outlook.ties, waiter.placed_at).max(warned);
         let doubt = doubt.filter(|until| now < *until);
         // Its group may have answered a plain order as saved, while the book is down (D18).
         let is_early = (waiter.placed_at.is_none() || waiter.is_yielding)
@@ -144,7 +145,14 @@ impl Book {
     ) {
         let line = &mut self.state.line;
         line.count -= 1;
-        entry.placing().map(|new| line.creates.remove(&(ticket.side, new.party.order)));
+        let created = entry.placing().map(|new| (ticket.side, new.party.order));
+        created.map(|new| line.creates.remove(&new));
+        let veto = created.and_then(|new| line.vetoes.remove(&new));
+        let veto = veto.or(self
+            .state
+            .down
+            .filter(|it| it.closes_market() && created.is_some() && entry.is_end()));
+        self.state.events.extend(veto.map(|reason| Event::Vetoed(ticket, reason)));
         let is_barred = finds_no_room || turn == Turn::Lost;
         self.state.events.extend(is_barred.then_some(Event::Barred(ticket)));
         self.emit(Event::Released(ticket));
@@ -153,10 +161,8 @@ impl Book {
             self.state.last_bid_at = came_at.max(self.state.last_bid_at);
         }
         match &entry {
-            Entry::Place { order, .. } if is_barred => {
-                let ruling = Ruling::Ended(Ending::Refused(Reason::Contended));
-                self.emit(Event::Ruled(ticket.side, order.party.order, ruling));
-                self.emit(Event::Done(ticket));
+            Entry::Place { order, .. } if is_barred || veto.is_some() => {
+                self.refuse(ticket, order, veto.unwrap_or(Reason::Contended))
             }
             Entry::Place { order, .. } => {
                 let (named, mut order) = (order.named, Order::new(order, number, order.counted));
@@ -169,7 +175,7 @@ impl Book {
             Entry::End { order, .. } => self.end(ticket, order),
             Entry::Reduce { order, lots, .. } => self.reduce(ticket, order, *lots),
             Entry::Replace(edit) => {
-                self.replace((ticket, number, wait.fence), edit, is_barred, is_from_outage)
+                self.replace((ticket, number, wait.fence), edit, (is_barred, veto), is_from_outage)
             }
             Entry::Stop(stop) => {
                 let (stops, owner) = (&mut self.state.line.stops, (ticket.side, stop.owner));

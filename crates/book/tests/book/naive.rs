@@ -7,7 +7,7 @@ use crate::rig::MARKET;
 use harbourline_book::{Event, Swept, Wait};
 use harbourline_types::book::*;
 use harbourline_types::*;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +65,11 @@ pub struct Naive {
     pub now: Millis,
     pub fence: u64,
     pub heard: u64,
+    pub vetoed: Vec<ActionId>,
+    /// The bids that a switch's stop may have passed.
+    passed: Vec<ActionId>,
+    /// For each owner of bids, when its switch is due and when sales cease to wait for that.
+    warnings: BTreeMap<Account, (Millis, Millis)>,
     pub down: Option<Reason>,
 }
 
@@ -268,9 +273,7 @@ impl Naive {
 
     /// While the book is down, a bid's open picks may not count.
     fn outlasts(&self, offer: &Offer, lots: Lots) -> bool {
-        let is_unsure = self.down.is_some() && offer.order.limit.side == Side::Buy;
-        offer.picked - offer.open * Lots::from(is_unsure) < lots
-            || offer.left + offer.picked - offer.excess <= lots
+        offer.picked - offer.open < lots || offer.left + offer.picked - offer.excess <= lots
     }
 
     fn reduce(&mut self, at: usize, lots: Lots) {
@@ -296,6 +299,13 @@ impl Naive {
                 && offer.arrival < arrival
         };
         match entry {
+            Entry::Place { order, .. } if self.vetoed.contains(&order.party.order) => {
+                self.rule(&order, Ruling::Ended(Ending::Refused(Reason::Stopped)))
+            }
+            Entry::Warning { owner, due, .. } => {
+                self.warnings.remove(&owner);
+                self.warnings.extend(due.map(|due| (owner, (due, wait.until))));
+            }
             Entry::Place { order, .. } => {
                 self.run(&order, arrival, (order.limit.lots, order.counted));
                 if let Some(at) = self.find(order.party.order).filter(|_| turn.is_none()) {
@@ -312,7 +322,9 @@ impl Naive {
                 let is_unsure = self.is_tied(new.old)
                     || (self.down.is_some() || self.heard < wait.fence)
                         && old.is_some_and(|old| old.open > 0);
-                let refusal = (self.refusal(&new.order))
+                let veto = self.vetoed.contains(&new.order.party.order).then_some(Reason::Stopped);
+                let refusal = veto
+                    .or(self.refusal(&new.order))
                     .or((new.counts_picks && is_unsure).then_some(Reason::InDoubt))
                     .or((is_barred && self.would_take(&new.order)).then_some(Reason::Contended));
                 let size = Naive::size(old, &new).and_then(|size| refusal.map_or(Ok(size), Err));
@@ -425,7 +437,29 @@ impl Naive {
         }
     }
 
+    /// The edits that wait, and that a stop would end if they rested.
+    pub fn edits_under(&self, side: Side, stop: &Stop) -> Vec<ActionId> {
+        let edits = self.waiters.iter().filter(|it| it.entry.is_end() && it.ticket.side == side);
+        let new = edits.filter_map(|it| it.entry.placing());
+        let covered = new.filter(|it| it.party.owner == stop.owner && stop.scope.covers(it.serial));
+        covered.map(|it| it.party.order).collect()
+    }
+
     pub fn arrive(&mut self, ticket: Ticket, entry: Entry, wait: Wait) {
+        let date = entry.buyers_date().map(|date| date.min(self.now));
+        for stop in self.waiters.iter_mut().filter(|it| it.ticket.side == Side::Sell) {
+            if stop.entry.due().is_some_and(|due| Some(due) <= date) {
+                stop.wait = Wait::default();
+            }
+        }
+        self.place_ends();
+        if let (Entry::Stop(stop), Some(_), Side::Buy) = (&entry, entry.due(), ticket.side) {
+            let bids = self.waiters.iter().filter(|it| it.ticket.side == Side::Buy);
+            let own =
+                bids.filter_map(|it| it.entry.placing()).filter(|it| it.party.owner == stop.owner);
+            self.passed
+                .extend(own.filter(|it| stop.scope.covers(it.serial)).map(|it| it.party.order));
+        }
         self.arrivals += 1;
         let (arrival, (placed, wanted, is_confirmed, is_barred)) =
             (self.arrivals, Default::default());
@@ -506,17 +540,39 @@ impl Naive {
         let is_ahead = |end: &&Waiter| end.placed.is_some_and(|placed| placed < taker.arrival);
         let end = self.waiters.iter().filter(is_ahead).find(|end| Naive::ends(end, offer));
         assert!(end.is_none(), "{taker:?} has passed {end:?}");
+        assert!(!self.is_warned(taker, offer), "{taker:?} has not waited for a switch");
+    }
+
+    fn is_warned(&self, taker: &Waiter, offer: &Offer) -> bool {
+        let warning = self
+            .warnings
+            .get(&offer.order.party.owner)
+            .filter(|_| offer.order.limit.side == Side::Buy);
+        warning.is_some_and(|(due, until)| taker.entry.is_sale_from(*due) && self.now < *until)
     }
 
     fn release(&mut self, waiter: Waiter) {
         if waiter.entry.is_end() {
+            let is_earlier =
+                |it: &&Waiter| it.arrival < waiter.arrival && it.entry.target().is_some();
+            let passed = self
+                .waiters
+                .iter()
+                .filter(is_earlier)
+                .find(|it| it.entry.target() == waiter.entry.target());
+            assert!(passed.is_none(), "{waiter:?} has passed {passed:?}");
             let place = waiter.placed.expect("its wait is over");
             let place = if waiter.is_confirmed { waiter.arrival } else { place };
+            let is_late =
+                |it: &&Waiter| waiter.entry.due().is_some_and(|due| it.entry.is_sale_from(due));
+            let place =
+                self.waiters.iter().filter(is_late).map(|it| it.arrival).fold(place, u64::min);
             for offer in self.offers.iter().filter(|offer| Naive::ends(&waiter, offer)) {
                 self.assert_spared(offer.order.party.order, 0, 0..place);
             }
         }
         let may_take = !waiter.is_barred
+            && !waiter.entry.placing().is_some_and(|it| self.vetoed.contains(&it.party.order))
             && waiter
                 .entry
                 .placing()
@@ -616,6 +672,11 @@ impl Naive {
                     assert!(self.waiters[at].wanted.is_some() && self.waiters[at].turn.is_none());
                     self.waiters[at].is_barred = true;
                 }
+                Event::Vetoed(ticket, _) => {
+                    let order = self.waiters[of(ticket)].entry.placing().unwrap().party.order;
+                    assert!(self.vetoed.contains(&order) || self.passed.contains(&order));
+                    self.vetoed.push(order);
+                }
                 Event::Swept(ticket, swept) => self.judge_sweep(of(ticket), swept),
                 Event::Released(ticket)
                     if matches!(self.waiters[of(ticket)].entry, Entry::Sweep(_)) => {}
@@ -643,6 +704,10 @@ impl Naive {
                 && (it.turn.is_none() || it.entry.is_end())
         };
         let has_cause = self.waiters.iter().any(|it| is_early(it) || may_yield(it))
+            || self
+                .waiters
+                .iter()
+                .any(|it| self.offers.iter().any(|offer| self.is_warned(it, offer)))
             || self.ties.iter().any(|(_, pick)| self.live(pick.maker).is_some());
         assert!(self.waiters.is_empty() || has_cause, "{:?} wait for nothing", self.waiters);
     }

@@ -159,7 +159,7 @@ impl Run {
             let order = Placing { counted: self.rng.random_range(0..20) / 19, ..self.new_order() };
             return (order.limit.side, place(order));
         };
-        let entry = match self.rng.random_range(0..18) {
+        let entry = match self.rng.random_range(0..20) {
             0..4 => Entry::End { market: MARKET, order },
             4..8 => Entry::Reduce { market: MARKET, order, lots: self.rng.random_range(0..8) },
             8..16 => Entry::Replace(Box::new(Replacing {
@@ -169,7 +169,17 @@ impl Run {
                 most_picked: self.rng.random_range(0..10),
             })),
             16 => stop(owner.0[0], Scope::AllButFrom(self.serial())),
-            _ => stop(owner.0[0], Scope::SessionThrough(self.serial())),
+            18 => {
+                let due = Some(self.rig.now.saturating_sub(self.rng.random_range(0..400)));
+                let due = due.filter(|_| self.rng.random_bool(0.6));
+                return (Side::Buy, Entry::Warning { market: MARKET, owner, due });
+            }
+            17 => stop(owner.0[0], Scope::SessionThrough(self.serial())),
+            _ => {
+                let through = Some(self.serial()).filter(|_| self.rng.random_bool(0.7));
+                let due = (self.rig.now + self.rng.random_range(0..600)).saturating_sub(400);
+                stop(owner.0[0], Scope::Switch { through, due })
+            }
         };
         (side, entry)
     }
@@ -181,7 +191,16 @@ impl Run {
             let fence = self.naive.fence + self.rng.random_range(0..3);
             *last = Wait { fence: fence.max(last.fence), until: until.max(last.until) };
         }
-        let (wait, ticket) = (*last, self.rig.ticket(side));
+        let (mut wait, ticket) = (*last, self.rig.ticket(side));
+        if let Entry::Warning { due: Some(due), .. } = entry {
+            wait.until = due + 2_000;
+        } else if let (Entry::Stop(stop), Some(_)) = (&entry, entry.due()) {
+            wait.until = wait.until.min(entry.delayed_until(Millis::MAX));
+            for edit in self.naive.edits_under(side, stop) {
+                self.rig.call_alone(|book, _| book.veto(side, edit, Reason::Stopped));
+                self.naive.vetoed.push(edit);
+            }
+        }
         self.naive.arrive(ticket, entry.clone(), wait);
         self.call(|book, now| book.enter(ticket, &entry, wait, now));
     }

@@ -174,7 +174,7 @@ fn a_failing_sweep_neither_shrinks_an_edit_nor_turns_a_reduction_into_a_cancel()
         let mut rig = book_of(&[order(1, 1, (Sell, 100, 5))]);
         let (sweep, _) = rig.sweep(sweeping(order(2, 2, (Buy, 100, 4)), 0));
         rig.enter(Sell, &edit, 0);
-        assert_eq!(rig.book.next_timer(), Some(2_251));
+        assert_eq!(rig.book.next_timer(), edit.placing().map(|_| 2_251));
         fail(&mut rig, sweep);
         assert_eq!(trades(&rig.place(ioc(4, 3, (Buy, 101, 9)))), [(4, edited, 2)]);
     }

@@ -1,7 +1,7 @@
 //! Keepers that break one rule of their book each, beside the same story told truly.
 
 use crate::story::{Story, Taken, end, id, place, placing, sweep};
-use harbourline_checker::entries::{Entry, Move, Placing, Scope, Serial};
+use harbourline_checker::entries::{Entry, Move, Placing, Scope, Serial, Ticket};
 use harbourline_checker::wire::{Bytes, Reason, Side::*, Tif::*};
 
 #[track_caller]
@@ -202,6 +202,45 @@ fn an_entry_that_waits_for_nothing_is_caught() {
     assert_eq!([waiting(Buy, order(), &[]), waiting(Sell, end(10), &[49, 2])], [""; 2]);
     is_caught(waiting(Buy, order(), &[1]), "for nothing");
     is_caught(waiting(Sell, end(10), &[51, 1]), "for nothing");
+}
+
+#[test]
+fn a_wait_for_an_entry_that_is_behind_or_beside_it_is_caught() {
+    // The ioc wants asks at 100. The other entry comes before or after it, and is still there when it runs.
+    let waiting = |(side, other): (_, Entry), is_ahead: bool, commits| {
+        let mut story = three_asks(50);
+        let first = is_ahead.then(|| story.enter(side, other.clone()));
+        story.after(2_000 * u64::from(side == Sell && other != end(20)));
+        let ticket = story.enter(Buy, place(placing(50, Buy, 1, 100, Ioc)));
+        first.unwrap_or_else(|| story.enter(side, other));
+        (0..commits).for_each(|_| story.after(1));
+        story.make(Move::Released(ticket));
+        story.verdict("waits have causes")
+    };
+    let bid = |price| (Buy, place(placing(60, Buy, 1, price, Gtc)));
+    assert_eq!([waiting(bid(100), true, 3), waiting((Sell, end(10)), true, 3)], [""; 2]);
+    is_caught(waiting(bid(100), false, 3), "for nothing");
+    is_caught(waiting(bid(99), true, 3), "for nothing");
+    is_caught(waiting((Sell, end(30)), true, 3), "for nothing");
+    // That end has yet to join the line, so it does not even put off a scan.
+    is_caught(waiting((Sell, end(20)), true, 1), "for nothing");
+}
+
+#[test]
+fn an_edit_that_is_kept_from_taking_with_no_order_for_its_old_offer_is_caught() {
+    let beside_a_sale = |price| {
+        let story = editing(|story| {
+            let ticket = Ticket { side: Buy, number: 2 };
+            story.enter(Sell, place(placing(50, Sell, 1, price, Ioc)));
+            story.after(50);
+            [Move::Waits { ticket, holds: false }, Move::Barred(ticket), Move::Released(ticket)]
+                .into_iter()
+                .for_each(|made| story.make(made));
+        });
+        story.verdict("contended is true")
+    };
+    assert_eq!(beside_a_sale(90), "");
+    is_caught(beside_a_sale(91), "for nothing");
 }
 
 /// A sweep that is as old as 5 has picked all of the asks at 100.

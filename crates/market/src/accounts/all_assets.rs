@@ -79,7 +79,8 @@ impl Accounts {
 
     /// For an account whose switch is not armed.
     pub fn arm_for_founders(&mut self, account: AccountNo, due: Millis) {
-        self.settings_mut(account).switch = Some(due);
+        let settings = self.settings_mut(account);
+        (settings.switch, settings.switch_set_at) = (Some(due), due);
         self.switches.insert((due, account));
     }
 }

@@ -7,6 +7,7 @@ use crate::accounts::{AccountNo, Accounts};
 use crate::actions::Verdict;
 use crate::bounds::MAX_KEYS;
 use crate::context::Context;
+use crate::stops::Timing;
 use harbourline_types::{
     Account, Action, KeyMark, Millis, Output, Party, PublicKey, Reason, Record, Request, Rights,
     Withdrawal,
@@ -122,6 +123,16 @@ impl Accounts {
         is_free || !is_unpaid
     }
 
+    pub fn check_revocation(&self, owner: &Account, key: &PublicKey, signed: Signing) -> Verdict {
+        let is_overtaken =
+            |it: &Settings| it.has_granted(key) && it.has_later_change(key, signed.serial);
+        if self.settings_of(owner).is_some_and(is_overtaken) {
+            Err(Reason::Superseded)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Says whether `key` had been granted.
     pub fn remove_key(
         &mut self,
@@ -130,14 +141,11 @@ impl Accounts {
         key: &PublicKey,
         signed: Signing,
         out: &Output,
-    ) -> Result<bool, Reason> {
+    ) -> bool {
         let is_backed = self.is_backed(cx, self.key(account));
         let has_orders = self.balance(self.key(account)).escrowed > 0;
         let settings = self.settings_mut(account);
         let was_granted = settings.has_granted(key);
-        if was_granted && settings.has_later_change(key, signed.serial) {
-            return Err(Reason::Superseded);
-        }
         if has_orders && settings.trading_key(key).is_some() {
             settings.revoked.note_orders_left(key, is_backed);
         }
@@ -151,7 +159,7 @@ impl Accounts {
             account,
             Change { key: *key, by: signed.serial, revoked_at: out.height(), revoked_by: cx.now },
         );
-        Ok(was_granted)
+        was_granted
     }
 
     /// Sets when the account's switch fires, if ever. That may be later than the signed `after_ms` (J7).
@@ -173,7 +181,8 @@ impl Accounts {
             return Err(Reason::Superseded);
         }
         self.disarm_switch(account);
-        self.settings_mut(account).switch = due;
+        let settings = self.settings_mut(account);
+        (settings.switch, settings.switch_set_at) = (due, cx.now);
         self.switches.extend(due.map(|due| (due, account)));
         Ok(())
     }
@@ -181,6 +190,27 @@ impl Accounts {
     /// When the next switch fires.
     pub fn next_switch(&self) -> Option<Millis> {
         self.switches.first().map(|(due, _)| *due)
+    }
+
+    /// Those of accounts, and then those of sessions.
+    pub fn switches_due_by(&self, time: Millis) -> impl Iterator<Item = (AccountNo, Timing)> {
+        let by = ..=(time, AccountNo(u32::MAX));
+        let own = self.switches.range(by).filter_map(|&(due, account)| {
+            Some((account, Timing { set_at: self.settings(account)?.switch_set_at, due }))
+        });
+        let sessions = self.session_switches.range(by).flat_map(move |&(_, account)| {
+            let all = self.settings(account).into_iter().flat_map(|it| &it.session_switches);
+            all.take_while(move |it| it.due <= time)
+                .map(move |it| (account, Timing { set_at: it.set_at, due: it.due }))
+        });
+        own.chain(sessions)
+    }
+
+    /// It leaves out the sessions of an account that has one which is due by then.
+    pub fn first_switch_after(&self, time: Millis) -> Option<Millis> {
+        let firsts = [&self.switches, &self.session_switches]
+            .map(|all| all.range((time + 1, AccountNo(0))..).next());
+        firsts.into_iter().flatten().map(|(due, _)| *due).min()
     }
 
     /// The account whose switch has been due for longest.
@@ -204,10 +234,11 @@ impl Accounts {
         account.filter(|account| self.is_overdue(cx, *account))
     }
 
-    pub fn disarm_switch(&mut self, account: AccountNo) {
-        if let Some(due) = self.settings_mut(account).switch.take() {
-            self.switches.remove(&(due, account));
-        }
+    pub fn disarm_switch(&mut self, account: AccountNo) -> Option<Timing> {
+        let settings = self.settings_mut(account);
+        let timing = Timing { set_at: settings.switch_set_at, due: settings.switch.take()? };
+        self.switches.remove(&(timing.due, account));
+        Some(timing)
     }
 
     /// Puts an action that moved nothing in the history of its owner, if that has an account here.

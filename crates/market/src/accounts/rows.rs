@@ -67,7 +67,7 @@ impl Accounts {
                 }
             }
             Row::SessionSwitch { owner, signer, through, due } if owner < self.len() => {
-                let switch = SessionSwitch { signer, through: through.into(), due };
+                let switch = SessionSwitch { signer, through: through.into(), due, set_at: 0 };
                 self.set_session_switch(AccountNo(owner), switch);
             }
             Row::SwitchForAllAssets { owner, signer, armed_at, fired_at } if owner < self.len() => {

@@ -12,6 +12,8 @@ pub struct SessionSwitch {
     /// The session's last request that set it.
     pub through: Serial,
     pub due: Millis,
+    /// When either was last changed, unless an upgrade has come since.
+    pub set_at: Millis,
 }
 
 impl SessionSwitch {
@@ -42,8 +44,8 @@ impl Accounts {
     pub fn let_sessions_lapse(&mut self, account: AccountNo, revoked: &PublicKey, now: Millis) {
         self.change_session_switches(account, |all| {
             all.iter_mut()
-                .filter(|it| it.signer == *revoked)
-                .for_each(|it| it.due = it.due.min(now));
+                .filter(|it| it.signer == *revoked && now < it.due)
+                .for_each(|it| (it.set_at, it.due) = (now, now));
             all.sort_by_key(|it| it.due);
         })
     }

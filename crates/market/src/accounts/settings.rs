@@ -13,6 +13,8 @@ pub struct Settings {
     pub keys: Vec<TradingKey>,
     /// When the switch fires.
     pub switch: Option<Millis>,
+    /// When that was last decided, unless an upgrade has come since.
+    pub switch_set_at: Millis,
     switch_set: SwitchSet,
     /// In a founder, while the switch is armed for all assets, and from its firing until it is set again (L9).
     pub for_all_assets: Option<ForAllAssets>,

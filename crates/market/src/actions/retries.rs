@@ -1,5 +1,5 @@
 //! The order that each retry found under its client id (O9). A trader whose retry went unanswered
-//! has only the retry's id to take that order back by.
+//! has only the retry's id to take that order back by. A refused replacement likewise leads to its old offer (D12).
 
 use crate::tables::{Expiring, Key, keyed};
 use harbourline_types::limits::ORDER_ID_MS;

@@ -88,8 +88,10 @@ impl Exchange {
             self.accounts.note_revocation(&mut self.cx, out.height(), party.owner, signed.serial);
             false
         } else {
+            self.accounts.check_revocation(&party.owner, key, signed)?;
+            self.clear_edits_of(party, *key, out)?;
             let account = self.enter_for_setting(party, false, out)?;
-            self.accounts.remove_key(&self.cx, account, key, signed, out)?
+            self.accounts.remove_key(&self.cx, account, key, signed, out)
         };
         self.acknowledge(party, was_granted.into(), out);
         self.accounts.note(party, Action::RevokeKey { key: *key }, was_granted, out);

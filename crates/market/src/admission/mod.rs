@@ -99,6 +99,9 @@ impl Exchange {
         let (request, action) = (&signed.request, &signed.request.actions[position].1);
         let signing = self.cx.signing((request, position), out)?;
         self.accounts.authorise(&self.cx, request, action)?;
+        if self.is_suspended(&request.owner, request.signer) {
+            return Err(Reason::NotAuthorised);
+        }
         self.check_free_history(request, action)?;
         if action.is_order() {
             if self.actions.is_barred(request.admit_by, &party) {
@@ -134,14 +137,16 @@ impl Exchange {
                     None => self.place(party, (order, None), manner, out),
                 }
             }
-            Action::Cancel { order } => self.cancel(party, order, out),
+            Action::Cancel { order } => {
+                self.cancel(party, order, out).map(|()| self.follow_by_id(party, action))
+            }
             Action::Reduce { order, .. } if action.is_bar() => {
                 self.check_only_try(order, (request, position))?;
                 self.bar(party, order, out)
             }
-            Action::Reduce { order, market, lots } => {
-                self.reduce(party, (order, *market, *lots), request.signer, out)
-            }
+            Action::Reduce { order, market, lots } => self
+                .reduce(party, (order, *market, *lots), request.signer, out)
+                .map(|()| self.follow_by_id(party, action)),
             Action::CancelNamed { order } | Action::ReduceNamed { order, .. } => {
                 self.take_back_named(party, (request, position), order, out)
             }

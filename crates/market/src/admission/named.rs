@@ -4,7 +4,7 @@
 
 use crate::actions::Verdict;
 use crate::exchange::Exchange;
-use crate::trading::Manner;
+use crate::trading::{Follower, Manner};
 use harbourline_types::{
     Account, Action, ActionId, ClientId, Limit, NamedOrder, Order, Output, Party, Reason, Request,
 };
@@ -41,7 +41,9 @@ impl Exchange {
             None => self.cancel(party, &order, out),
         }?;
         if request.extras_of(position).same_as().is_none() {
-            self.trading.edits.follow(&(&order).into(), ((&party.order).into(), name));
+            self.trading
+                .edits
+                .follow(&(&order).into(), ((&party.order).into(), Follower::ByName(name)));
         }
         Ok(())
     }
@@ -52,12 +54,19 @@ impl Exchange {
         named.market.is_none_or(is_meant) && named.price.is_none_or(|price| price == limit.price)
     }
 
-    /// Those of an order which a cancel could still end. A sweep has one for each leg.
+    /// Those of an order which a cancel could still end. A sweep has one for each leg, and an edit into another market
+    /// also its old offer's.
     fn limits_of(&self, owner: &Account, order: &ActionId) -> Vec<Limit> {
-        let offer = self.offers.slot_of(order).map(|slot| self.offers[slot].limit(0));
-        match offer.or_else(|| Some(self.edit_of(owner, order)?.order.limit)) {
-            Some(limit) => vec![limit],
-            None => self
+        let offer =
+            |order: &ActionId| self.offers.slot_of(order).map(|slot| self.offers[slot].limit(0));
+        match (offer(order), self.edit_of(owner, order)) {
+            (Some(limit), _) => vec![limit],
+            (_, Some(edit)) => {
+                let old = offer(&edit.old.id(self.cx.group))
+                    .filter(|old| old.market != edit.order.limit.market);
+                old.into_iter().chain([edit.order.limit]).collect()
+            }
+            _ => self
                 .waiting_action(owner, order)
                 .into_iter()
                 .flat_map(Action::limits)

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::exchange::Exchange;
 use harbourline_book::Wait;
 use harbourline_types::book::{Ending, Entries, Entry, Move, Placing, Reply, Ruling, Ticket};
-use harbourline_types::{GroupId, Limit, Output, Reason, Side};
+use harbourline_types::{ActionId, GroupId, Limit, MarketId, Output, Reason, Side};
 
 impl Context {
     /// Whether `entry` is for a book of `sender`'s, and concerns only orders that it could hold (D20).
@@ -22,9 +22,11 @@ impl Context {
             && self.half(entry.market()) == (Side::Sell, sender)
             && match entry {
                 Entry::Place { order, .. } => is_bid(order),
-                Entry::End { order, .. } | Entry::Reduce { order, .. } => order.group == sender,
+                Entry::End { order, .. }
+                | Entry::Reduce { order, .. }
+                | Entry::Veto { order, .. } => order.group == sender,
                 Entry::Replace(edit) => edit.old.group == sender && is_bid(&edit.order),
-                Entry::Stop(_) => true,
+                Entry::Stop(_) | Entry::Warning { .. } => true,
                 _ => false,
             }
     }
@@ -69,6 +71,12 @@ impl Exchange {
         ticket.number
     }
 
+    /// Vetoes a replacement that a book of this group's has, or that is queued for it. No queue holds that up.
+    pub(crate) fn veto_ask(&mut self, market: MarketId, order: ActionId, reason: Reason) {
+        let book = BookId { sender: self.cx.half(market).1, market };
+        self.keeper.kept(book).book.veto(Side::Sell, order, reason);
+    }
+
     /// A stream loses nothing, so only an over-faulted sender leaves a gap in its numbers.
     pub(crate) fn take_entries(&mut self, from: GroupId, entries: Entries) {
         let Entries { first, entries, heard } = entries;
@@ -98,14 +106,19 @@ impl Exchange {
     }
 
     /// Before a commit's inputs: goes on with what the last one had no room for. A sender that is too far
-    /// ahead of its books, or takes no replies, is not heard meanwhile, and its stream says it all again.
+    /// ahead of its books, or takes no replies, is not heard meanwhile, and its stream says it all again. Nor is
+    /// any market's other group, until the switches that are due have all fired (D13).
     pub(crate) fn begin_keeping(&mut self, out: &mut Output) {
         let is_ahead = |(sender, partner): &(&GroupId, &Partner)| {
             partner.backlog() >= self.cx.room.kept_entries
                 || self.cx.engine.unacknowledged_bytes(**sender) >= self.cx.room.unheard_bytes
         };
         let ahead = self.keeper.partners.iter().filter(is_ahead).map(|(sender, _)| *sender);
-        self.cx.engine.defer(ahead.collect());
+        let mut deferred = Vec::from_iter(ahead);
+        if self.accounts.has_overdue_switches(&self.cx) {
+            deferred.extend(self.cx.markets_served().into_iter().map(|it| self.cx.half(it).1));
+        }
+        self.cx.engine.defer(deferred);
         let (due, now) = (self.cx.engine.next_timer(), self.cx.now);
         self.keeper.partners.values_mut().for_each(|partner| partner.notice_stall(due, now));
         self.follow_through(out);
@@ -225,6 +238,12 @@ impl Exchange {
     /// A sender that was cut off has closed its bids already. So their ends wait for nothing while the book
     /// is down for that, and it is true when it comes up (D17).
     fn wait_of(&mut self, ticket: Ticket, entry: &Entry) -> Wait {
+        if let Entry::Warning { due: Some(due), .. } = entry {
+            return Wait {
+                fence: 0,
+                until: due.saturating_add(self.cx.genesis.timings.longest_fence_ms()),
+            };
+        }
         let delay = self.cx.genesis.cancel_wait(entry.market()).delay;
         let partner = self.keeper.partner(self.cx.half(entry.market()).1);
         let is_cut_off =
@@ -237,7 +256,7 @@ impl Exchange {
         }
         Wait {
             fence: if ticket.side == Side::Sell { questions.want() } else { 0 },
-            until: if is_delayed { self.cx.now + delay } else { 0 },
+            until: if is_delayed { entry.delayed_until(self.cx.now + delay) } else { 0 },
         }
     }
 }

@@ -249,11 +249,14 @@ impl Exchange {
             TimeInForce::Fok => FillKind::Whole,
             _ => FillKind::Partial,
         };
+        let arrival =
+            self.offers.slot_of(&picks.taker).and_then(|it| self.trading.arrivals.get(it));
+        let date = arrival.filter(|_| arrives).and_then(|it| it.date);
         let leg = |escrow: Escrow| Leg {
             claimant: escrow.party,
             limit: escrow.limit,
             offers: Vec::from_iter(escrow.named),
-            escrowed_at: escrow.escrowed_at,
+            escrowed_at: date.unwrap_or(escrow.escrowed_at),
             post_only: escrow.tif == TimeInForce::PostOnly,
         };
         let open = Arc::new(Open::new(kind, escrows.into_iter().map(leg).collect()));

@@ -158,6 +158,9 @@ impl Exchange {
                 self.take_sweep_outcome(ticket.number, outcome, out)
             }
             Event::Barred(ticket) => self.keeper.kept(book).moves.push(Move::Barred(ticket)),
+            Event::Vetoed(ticket, reason) => {
+                self.keeper.kept(book).moves.push(Move::Vetoed(ticket, reason))
+            }
             Event::Uncrosses => self.keeper.kept(book).moves.push(Move::Uncrosses),
             Event::Up => self.keeper.kept(book).moves.push(Move::Up),
             Event::Hinders(ticket) => self.note_hindrance(ticket.number),

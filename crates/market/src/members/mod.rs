@@ -5,9 +5,12 @@ mod election;
 mod gap;
 mod inquiries;
 mod lease;
+mod passed;
 mod rows;
 mod succession;
 mod tidings;
+
+pub use passed::{Passed, passed_bids};
 
 use crate::context::Context;
 pub use disclosure::Disclosures;
@@ -42,6 +45,7 @@ pub struct Members {
     disclosures: Disclosures,
     /// Each member's last word on whether the group must. An upgrade carries none, since each gives it again.
     pub must_save_space: [Shortage; SEATS],
+    pub passed: Passed,
     /// Of the last handover, once they are sent.
     tidings: Option<Tidings>,
     /// Whether they are unheard, and bar any choice.
@@ -241,7 +245,10 @@ impl Members {
                 let last = std::mem::replace(&mut self.must_save_space[author.index()], *word);
                 self.revision += u64::from(last != *word);
             }
-            Membership::Lineage(_) | Membership::Upgrade(_) | Membership::Motion(_) => {}
+            Membership::Lineage(_)
+            | Membership::Upgrade(_)
+            | Membership::Motion(_)
+            | Membership::Passed(_) => {}
             Membership::Vouch { height, header } => {
                 if let Some(found) = self.inquiries.vouch(*height, (author, *header), out) {
                     cx.citations.recall(*height, found.into());

@@ -186,6 +186,7 @@ impl Offer {
             receipt: self.receipt,
             entered: self.activity().entered,
             serial: self.serial,
+            signer: self.signer,
         }
     }
 

@@ -195,6 +195,7 @@ impl Exchange {
             late: row.closing.iter().map(Key::from).collect(),
             sweeps: row.takers,
             has_listed,
+            timing: None,
             signed: Signing { serial: row.session.into(), seen: row.seen },
             signer: Default::default(),
             earlier: keys(&row.earlier),

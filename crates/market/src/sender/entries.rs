@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 impl Exchange {
     /// F6. A group always reaches its own books.
-    pub(super) fn reaches(&self, keeper: GroupId) -> bool {
+    pub(crate) fn reaches(&self, keeper: GroupId) -> bool {
         keeper == self.cx.group
             || self.cx.engine.admits(keeper, self.cx.now) != Err(Reason::GroupUnreachable)
     }

@@ -55,7 +55,7 @@ impl Exchange {
         }
         self.cx.check_open(picks.market)?;
         self.cx.check_datable(open)?;
-        let trades = match picks.side {
+        let mut trades = match picks.side {
             Side::Buy => self.trades_of_taker(open, picks, picked_at),
             Side::Sell if picks.picks.is_empty() => {
                 return Err(self.why_nothing(keeper, &open.legs[0]));
@@ -67,12 +67,17 @@ impl Exchange {
             }
             Side::Sell => self.trades_of_makers(open, picks, picked_at),
         };
+        let picked = trades.len();
+        trades.retain(|it| {
+            !self.was_due_by(&it.offer.order, open.legs[usize::from(it.leg)].escrowed_at)
+        });
         if !open.covers(&trades) {
             Err(Reason::Malformed)
         } else if trades.is_empty()
             || open.kind == FillKind::Whole && lots_of(&trades) < open.legs[0].limit.lots
         {
-            Err(Reason::NotEnoughOffered)
+            // Other bids may have stood behind one whose switch was due.
+            Err(if trades.len() < picked { Reason::Contended } else { Reason::NotEnoughOffered })
         } else {
             Ok(trades)
         }

@@ -42,7 +42,9 @@ impl Effect {
             | Entry::Revoked { .. }
             | Entry::Sweep(_)
             | Entry::Displace { .. }
-            | Entry::Restore { .. } => Effect::Ends,
+            | Entry::Restore { .. }
+            | Entry::Veto { .. }
+            | Entry::Warning { .. } => Effect::Ends,
         }
     }
 }

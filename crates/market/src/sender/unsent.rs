@@ -113,7 +113,9 @@ impl Exchange {
             Entry::Revoked { .. }
             | Entry::Sweep(_)
             | Entry::Displace { .. }
-            | Entry::Restore { .. } => false,
+            | Entry::Restore { .. }
+            | Entry::Veto { .. }
+            | Entry::Warning { .. } => false,
         };
         if !is_kept_back {
             return None;

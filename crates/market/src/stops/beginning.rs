@@ -138,9 +138,14 @@ impl Exchange {
                 purge.closed += u32::from(self.end_offer(slot, purge.cause(), out));
             }
         }
-        let (account, scope) = (*self.accounts.key(owner), purge.scope());
+        if purge.timing.is_some() {
+            // Its stop may pass them in their books.
+            self.veto_edits(owner, |key, edit| purge.covers_edit(key, edit), Reason::Stopped, out);
+        }
+        let account = *self.accounts.key(owner);
         for market in self.offers.markets_of(owner) {
             if purge.market.is_none_or(|only| only == market) {
+                let scope = purge.scope_in(&self.cx, market);
                 let entry = Entry::Stop(Box::new(Stop { market, owner: account, scope }));
                 let (_, number) = self.submit_for(entry, (owner, Purpose::Stop(market)), out);
                 purge.markets.insert(market, Progress::InBook(number));

@@ -4,11 +4,13 @@
 mod allowance;
 mod beginning;
 mod closing;
+mod due;
 mod purge;
 mod session_switches;
 mod switches;
 mod trades;
 
+pub use due::Timing;
 pub use purge::{Placed, Progress, Purge};
 
 use crate::accounts::{AccountNo, Accounts};
@@ -33,6 +35,7 @@ pub struct Purges {
     /// Of both.
     count: usize,
     trades: Trades,
+    warned: due::Warned,
     /// The sweeps, which have been stopped since the last look at them.
     stopped_sweeps: BTreeSet<ActionId>,
     /// The first owner for which the last commit had no room.
@@ -139,10 +142,9 @@ impl Purges {
 
     /// Whether a stop has ended an order in its book. It may be some commits until that is closed (O11).
     pub fn have_ended(&self, offer: &Offer) -> bool {
-        // A book does an owner's stops in order.
         let is_done =
             |purge: &&Purge| !purge.markets.get(&offer.market).is_some_and(Progress::is_in_book);
-        let mut done = self.of(offer.owner).iter().take_while(is_done);
+        let mut done = self.of(offer.owner).iter().filter(is_done);
         done.any(|purge| purge.covers_offer(offer) && purge.scope().covers(offer.serial))
     }
 

@@ -1,12 +1,16 @@
 //! One stop: which orders it ends, and how far it has come. It covers the same orders from start to end.
 
+use super::Timing;
+use crate::accounts::session_switches::SessionSwitch;
 use crate::accounts::stops::{Serial, Signing};
+use crate::context::Context;
 use crate::offers::{Offer, Offers};
 use crate::steps::step;
 use crate::sweeps::Sweep;
 use crate::tables::{Key, Mark};
+use crate::trading::edits::Edit;
 use harbourline_types::book::Scope;
-use harbourline_types::{ActionId, CloseCause, FillId, Lots, MarketId, Output};
+use harbourline_types::{ActionId, CloseCause, FillId, KeyMark, Lots, MarketId, Output};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,10 +29,12 @@ pub struct Purge {
     pub has_spared: bool,
     /// The sweeps and have yet to end.
     pub sweeps: u32,
+    /// A switch's, unless it fired before an upgrade.
+    pub timing: Option<Timing>,
     /// When the cancel-all was signed.
     pub signed: Signing,
-    /// By which key, which matters only until it has begun.
-    pub signer: harbourline_types::KeyMark,
+    /// By which key.
+    pub signer: KeyMark,
     /// The orders before it in its own request, which share its serial. They are sorted.
     pub earlier: Vec<Key>,
     /// Whether its record has listed fills that were under way.
@@ -68,6 +74,7 @@ pub struct Placed {
     /// Of a replacement, where history stood when it went to its book (D12).
     pub entered: Option<Mark>,
     pub serial: Serial,
+    pub signer: KeyMark,
 }
 
 impl Purge {
@@ -83,6 +90,7 @@ impl Purge {
             unheard: BTreeSet::new(),
             // Until they are counted.
             sweeps: 1,
+            timing: None,
             signed: Signing::default(),
             signer: Default::default(),
             earlier: Vec::new(),
@@ -93,9 +101,13 @@ impl Purge {
         }
     }
 
-    /// One that ends what a session had signed up to `serial` (O18).
-    pub fn of_session(serial: Serial, out: &Output) -> Purge {
-        Purge { signed: Signing { serial, seen: 0 }, ..Purge::of_switch(out) }
+    /// One that ends what a session had signed up to its last setting (O18).
+    pub fn of_session(
+        SessionSwitch { through, due, set_at, .. }: SessionSwitch,
+        out: &Output,
+    ) -> Purge {
+        let (signed, timing) = (Signing { serial: through, seen: 0 }, Some(Timing { set_at, due }));
+        Purge { signed, timing, ..Purge::of_switch(out) }
     }
 
     /// Whether it ends this order of its owner's, which is in the markets that `is_in` picks.
@@ -112,12 +124,24 @@ impl Purge {
         self.covers(offer.placed(), |market| market == offer.market)
     }
 
+    /// Whether it would end a replacement that was placed now.
+    pub fn covers_edit(&self, key: Key, edit: &Edit) -> bool {
+        self.covers(edit.placed(key, self.began), |market| market == edit.order.limit.market)
+    }
+
     /// What it covers, as far as a book can tell.
     pub fn scope(&self) -> Scope {
         match self.is_of_session() {
             true => Scope::SessionThrough(self.signed.serial),
             false => Scope::AllButFrom(self.signed.serial),
         }
+    }
+
+    /// The same for the book of `market`, with the time that a switch's stop carries there.
+    pub fn scope_in(&self, cx: &Context, market: MarketId) -> Scope {
+        let through = self.is_of_session().then_some(self.signed.serial);
+        let due = self.timing.and_then(|it| it.due_in(cx, market));
+        due.map_or(self.scope(), |due| Scope::Switch { through, due })
     }
 
     /// `None` if it may end any session's orders.
@@ -142,9 +166,11 @@ impl Purge {
     }
 
     /// Whether the order was signed after the cancel-all, though it came first. One that was escrowed
-    /// at a height which the cancel-all cites was not, whatever its stamp says.
+    /// at a height which the cancel-all cites was not, whatever its stamp says. Any key can sign in any
+    /// session, so the number of another granted key says nothing.
     fn is_overtaken_by(&self, order: Placed) -> bool {
         order.serial.follows(self.signed.serial) == Some(true)
+            && [self.signer, KeyMark::OWNER].contains(&order.signer)
             && order.receipt.height() > self.signed.seen
             && !self.follows_in_request(order.key)
     }

@@ -39,7 +39,10 @@ impl Exchange {
         let (through, due) =
             old.map_or((through, due), |it| (through.or_later(it.0), due.max(it.1)));
         if old != Some((through, due)) {
-            self.accounts.set_session_switch(account, SessionSwitch { signer, through, due });
+            self.accounts.set_session_switch(
+                account,
+                SessionSwitch { signer, through, due, set_at: self.cx.now },
+            );
         }
         self.acknowledge(party, 0, out);
         if old.is_none() {
@@ -118,7 +121,7 @@ impl Exchange {
         };
         let account = *self.accounts.key(owner);
         self.actions.lapsed.note(&self.cx, account, switch.through, out.height());
-        self.enter_stop(owner, Purge::of_session(switch.through, out), out);
+        self.enter_stop(owner, Purge::of_session(switch, out), out);
         true
     }
 }

@@ -116,8 +116,8 @@ impl Exchange {
     }
 
     pub(super) fn fire(&mut self, account: AccountNo, out: &mut Output) {
-        self.accounts.disarm_switch(account);
-        let mut purge = Purge::of_switch(out);
+        let mut purge =
+            Purge { timing: self.accounts.disarm_switch(account), ..Purge::of_switch(out) };
         self.stop(*self.accounts.key(account), &mut purge, out);
         self.enter_stop(account, purge, out);
         let fired = self.accounts.begin_lapse(account, self.cx.now);

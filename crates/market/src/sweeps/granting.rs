@@ -232,6 +232,8 @@ impl Exchange {
         let has_expired = |trade: &Trade| {
             let slot = self.offers.slot_of(&trade.offer.order);
             slot.is_none_or(|slot| Some(self.offers[slot].expires_at) <= date)
+                || trade.side == Side::Sell
+                    && self.was_due_by(&trade.offer.order, open.legs[0].escrowed_at)
         };
         if trades.len() > MAX_TRADES {
             Err(Reason::TooManyOffers)

@@ -9,7 +9,8 @@ use crate::stops::Placed;
 use crate::tables::{Key, Mark};
 use crate::trading::effects::SideEffects;
 use harbourline_types::{
-    ActionId, Atoms, Fee, FillId, GroupId, Limit, Lots, MarketId, Open, Party, RecordRef, Trade,
+    ActionId, Atoms, Fee, FillId, GroupId, KeyMark, Limit, Lots, MarketId, Open, Party, RecordRef,
+    Trade,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map};
@@ -50,7 +51,9 @@ impl Sweep {
     }
 
     pub fn placed(&self) -> Placed {
+        let signer = self.open.kind.sweep().and_then(|signed| signed.request.signer);
         Placed {
+            signer: KeyMark::of_signer(&self.open.legs[0].claimant.owner, signer),
             entered: None,
             key: (&self.party().order).into(),
             receipt: self.receipt,

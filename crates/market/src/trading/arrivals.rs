@@ -23,6 +23,8 @@ pub struct Arrival {
     pub expires_at: Option<Millis>,
     /// Whether it has taken all that it will on arrival.
     pub is_ruled: bool,
+    /// Of an edit that its book has placed, when it came. A switch that was due later does not bar it (D13).
+    pub date: Option<Millis>,
     /// The open fills in which it takes.
     pub open_fills: u32,
     /// The records of those that have settled.
@@ -141,7 +143,7 @@ impl Exchange {
         reason: Option<Reason>,
         out: &mut Output,
     ) {
-        let Some(Arrival { mut fills, made, effects, is_ruled, .. }) =
+        let Some(Arrival { mut fills, made, effects, is_ruled, failure, .. }) =
             self.trading.arrivals.0.remove(&slot).map(|arrival| *arrival)
         else {
             return;
@@ -152,6 +154,7 @@ impl Exchange {
         let has_rested = made > 0
             || is_ruled
                 && !effects.is_short
+                && failure.is_none_or(|failure| reason != Some(failure))
                 && !offer.flags.never_rests()
                 && offer.activity().counted > 0;
         let (resting, reason) =

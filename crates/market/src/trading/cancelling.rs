@@ -107,6 +107,12 @@ impl Exchange {
         Ok(())
     }
 
+    pub(super) fn stop_watching(&mut self, party: Party, order: &ActionId) {
+        let mut watchers = self.cx.waits.cancels.remove(order).unwrap_or_default();
+        watchers.retain(|it| *it != party);
+        self.cx.waits.cancels.extend((!watchers.is_empty()).then_some((*order, watchers)));
+    }
+
     /// Does only what a cancel does to an order that has yet to arrive (O17).
     pub(crate) fn bar(&mut self, party: Party, order: &ActionId, out: &mut Output) -> Verdict {
         if order.group != self.cx.group {
@@ -148,6 +154,7 @@ impl Exchange {
 
     /// Answers the cancels that waited for `order` to end.
     pub(crate) fn answer_watchers(&mut self, order: &ActionId, out: &mut Output) {
+        self.trading.edits.undecided.remove(&order.into());
         for cancel in self.cx.waits.cancels.remove(order).unwrap_or_default() {
             self.nothing_to_cancel(cancel, order, out);
         }

@@ -3,12 +3,15 @@
 //! An owner's promises are never more than its free balance, and no other action may spend them (O3).
 
 use crate::accounts::AccountNo;
-use crate::actions::names::Name;
 use crate::bounds::ENDS;
+use crate::stops::Placed;
 use crate::tables::{Key, Lookup, Mark};
-use crate::trading::Manner;
 use crate::trading::errands::EntryId;
-use harbourline_types::{Atoms, Height, Lots, MarketId, Order, Reason, Replaced};
+use crate::trading::{Follower, Manner};
+use harbourline_types::{
+    Account, Atoms, Height, KeyMark, Lots, MarketId, Millis, Order, Party, PublicKey, Reason,
+    Replaced,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,16 +23,21 @@ pub struct Edit {
     pub old: Key,
     pub order: Order,
     pub manner: Manner,
+    pub signer: KeyMark,
     /// Where history stood when it went to its book.
     pub entered: Mark,
+    /// As its book has it.
+    pub date: Millis,
     /// Whether what the old order has traded comes off its size.
     pub counts_picks: bool,
     /// Whether its book places it in the step that ends the old order. If not, that book knows only
     /// the end, and this group places it afterwards.
     pub is_in_book: bool,
     pub is_cancelling: bool,
-    /// Whether a cancel-all that covers it has followed it in its request.
-    pub is_stopped: bool,
+    /// Why it is not to be placed. Its book is told of a switch or a revocation, but not of a cancel-all that has
+    /// followed it in its request.
+    pub veto: Option<Reason>,
+    pub is_veto_told: bool,
     /// What it may need of its owner's free balance.
     pub promised: Atoms,
     pub vacated: Option<Vacated>,
@@ -37,8 +45,21 @@ pub struct Edit {
     pub refusal: Option<Refusal>,
     /// Its entry, once that is done and it still waits for its old order's fills.
     pub errand: Option<EntryId>,
-    /// The cancels and reductions that found it by a client id.
-    pub followers: Vec<(Key, Name)>,
+    /// The cancels and reductions that have found it.
+    pub followers: Vec<(Key, Follower)>,
+}
+
+impl Edit {
+    /// As a stop would see it, if it had this `receipt`.
+    pub fn placed(&self, key: Key, receipt: Mark) -> Placed {
+        Placed {
+            key,
+            receipt,
+            entered: Some(self.entered),
+            serial: self.manner.serial,
+            signer: self.signer,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -72,11 +93,16 @@ pub struct Edits {
     waiting: Lookup<Key, Box<Edit>>,
     /// Those of each order, oldest first. No list is empty.
     by_old: Lookup<Key, SmallVec<[Key; 1]>>,
+    owned: BTreeSet<(AccountNo, Key)>,
     /// Each reduction's order, the commit that began it, and its id.
     reductions: BTreeSet<(Key, Height, Key)>,
     by_owner: Lookup<AccountNo, Share>,
+    /// By their orders, the reductions that open fills may leave nothing, each with its size. They wait as cancels do.
+    pub undecided: BTreeMap<Key, Vec<(Party, Lots)>>,
     /// The followers of refused replacements, until their books have done their entries.
-    pub strays: BTreeMap<Key, Name>,
+    pub strays: BTreeMap<Key, Follower>,
+    /// The keys whose revocations wait for their replacements, each with the first such action.
+    pub suspended: BTreeMap<(Account, PublicKey), Key>,
 }
 
 impl Edits {
@@ -93,15 +119,29 @@ impl Edits {
         self.by_old.get(old).map_or(&[], SmallVec::as_slice)
     }
 
+    pub fn of_owner(&self, owner: AccountNo) -> impl Iterator<Item = (Key, &Edit)> {
+        let ids = self.owned.range((owner, Key::FIRST)..=(owner, Key::LAST));
+        ids.filter_map(|(_, id)| Some((*id, self.get(id)?)))
+    }
+
+    /// Says whether its book has yet to be told.
+    pub fn veto(&mut self, id: &Key, reason: Reason) -> bool {
+        let Some(edit) = self.waiting.get_mut(id) else { return false };
+        edit.veto.get_or_insert(reason);
+        edit.is_in_book && !std::mem::replace(&mut edit.is_veto_told, true)
+    }
+
     pub fn put(&mut self, id: Key, edit: Edit) {
         self.begin_end(edit.owner, edit.promised);
         self.by_old.enter(edit.old).push(id);
+        self.owned.insert((edit.owner, id));
         assert!(self.waiting.insert(id, edit.into()).is_none(), "a replacement is kept once");
     }
 
     pub fn take(&mut self, id: &Key) -> Option<Edit> {
         let edit = *self.waiting.remove(id)?;
         self.finish_end(edit.owner, edit.promised);
+        self.owned.remove(&(edit.owner, *id));
         let rivals = self.by_old.get_mut(&edit.old).expect("each is listed under its old order");
         rivals.retain(|rival| rival != id);
         if rivals.is_empty() {
@@ -114,14 +154,17 @@ impl Edits {
         self.waiting.get_mut(id).into_iter().for_each(|edit| edit.is_cancelling = true);
     }
 
-    pub fn follow(&mut self, id: &Key, follower: (Key, Name)) {
-        self.waiting.get_mut(id).into_iter().for_each(|edit| edit.followers.push(follower));
+    pub fn follow(&mut self, id: &Key, follower: (Key, Follower)) {
+        if let Some(edit) = self.waiting.get_mut(id) {
+            edit.followers.push(follower);
+        }
     }
 
     /// Notes a cancel-all, of one market or of all.
     pub fn stop(&mut self, id: &Key, market: Option<MarketId>) {
-        if let Some(edit) = self.waiting.get_mut(id) {
-            edit.is_stopped |= market.is_none_or(|market| market == edit.order.limit.market);
+        let is_there = |edit: &Edit| market.is_none_or(|market| market == edit.order.limit.market);
+        if let Some(edit) = self.waiting.get_mut(id).filter(|edit| is_there(edit)) {
+            edit.veto.get_or_insert(Reason::Stopped);
         }
     }
 

@@ -168,18 +168,18 @@ impl Exchange {
         };
         let (group, owner) = (self.cx.group, *self.accounts.key(account));
         let stray = purpose.action().and_then(|id| self.trading.edits.strays.remove(&id));
-        let bearer = stray.and_then(|name| self.live_bearer(&owner, name));
+        let stray = stray.filter(|follower| self.leads_on(&owner, follower));
         match purpose {
             Purpose::Reduce { id, order, lots } => {
                 self.trading.edits.finish_reduction(account, (order, height, id));
                 let party = Party { order: id.id(group), owner };
-                match bearer {
-                    Some(bearer) => self.follow_id(party, bearer, Some(lots), out),
+                match stray {
+                    Some(follower) => self.go_on_past(party, follower, Some(lots), out),
                     None => self.answer_reduction(party, (&order.id(group), lots), has_ended, out),
                 }
             }
-            Purpose::Cancel { id, .. } if let Some(bearer) = bearer => {
-                self.follow_id(Party { order: id.id(group), owner }, bearer, None, out)
+            Purpose::Cancel { id, .. } if let Some(follower) = stray => {
+                self.go_on_past(Party { order: id.id(group), owner }, follower, None, out)
             }
             Purpose::Replace(id) => {
                 self.finish_edit(id, out);

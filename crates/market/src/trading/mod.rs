@@ -24,7 +24,9 @@ mod replacing;
 mod rulings;
 mod sharing;
 mod succeeding;
+mod vetoes;
 
+pub use following::Follower;
 pub use holds::Role;
 pub use placing::Manner;
 

@@ -111,11 +111,33 @@ impl Exchange {
         let Some(slot) = slot else { return self.refuse(party, Reason::NothingToReplace, out) };
         let (offer, activity) = (&self.offers[slot], self.offers[slot].activity());
         let lots = size.saturating_sub(activity.counted).min(offer.lots);
-        // Size that a fill holds may come back, and must not then rest above what was asked for.
-        let fits = lots >= activity.filled + activity.reserved.max(1);
-        match fits || lots == offer.lots {
-            true => self.shrink(party, slot, lots, out),
-            false => self.finish_cancel(party, order, out),
+        if lots > activity.filled + activity.reserved || lots == offer.lots {
+            return self.shrink(party, slot, lots, out);
+        }
+        // What fills hold may come back, and must then neither rest above that size nor cost the offer.
+        // But a group that is cut off must release its escrow (D18).
+        let can_wait =
+            !self.upgrade.is_closing() && self.reaches(self.cx.market(offer.market).base);
+        let is_undecided = lots > activity.filled && can_wait;
+        if !is_undecided
+            || self.cx.waits.cancels.get(order).is_some_and(|all| all.len() >= MAX_WAITING)
+        {
+            return self.finish_cancel(party, order, out);
+        }
+        self.actions.resume(&party.order);
+        self.watch_end(party, order).expect("it has room");
+        self.trading.edits.undecided.entry(order.into()).or_default().push((party, size));
+    }
+
+    /// Goes on with the reductions that have waited for the fills of `order`.
+    pub(crate) fn decide_reductions(&mut self, order: Key, out: &mut Output) {
+        let id = order.id(self.cx.group);
+        for (party, size) in self.trading.edits.undecided.remove(&order).unwrap_or_default() {
+            // Otherwise it is answered as a cancel is, when the order has ended.
+            if self.offers.find(&order).is_some_and(|slot| self.is_live(&self.offers[slot])) {
+                self.stop_watching(party, &id);
+                self.finish_reduction(party, (&id, size), out);
+            }
         }
     }
 

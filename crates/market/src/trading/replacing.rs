@@ -1,5 +1,5 @@
 //! Checks a replacement as it arrives, sets its funds aside, and gives it to its book (O3, D12).
-//! From then on it cannot be withdrawn. It has no row and no receipt until its old order has ended.
+//! From then on its signer cannot withdraw it. It has no row and no receipt until its old order has ended.
 
 use crate::accounts::AccountNo;
 use crate::actions::{Stage, Verdict};
@@ -124,11 +124,14 @@ impl Exchange {
             old: key,
             order: order.clone(),
             manner,
+            signer: KeyMark::of_signer(&party.owner, manner.signer),
             entered: Mark::next(out),
+            date: self.date_of(&order.limit),
             counts_picks,
             is_in_book: lots.is_some(),
             is_cancelling: false,
-            is_stopped: false,
+            veto: None,
+            is_veto_told: false,
             promised: promise.amount,
             vacated: None,
             refusal: None,
@@ -146,6 +149,7 @@ impl Exchange {
     fn is_smaller(&self, (key, owner): (Key, Account), order: &Named, size: Lots) -> bool {
         order.limit.lots < size
             || !self.trading.early.of((key, owner)).is_empty()
+            || self.trading.edits.undecided.contains_key(&key)
             || self.trading.edits.reductions_of(key, Height::MAX) > 0
     }
 

@@ -66,6 +66,9 @@ impl Exchange {
         {
             // This group ends it too, at a pace that stalls no commit (O11).
         } else if let Some(cause) = cause {
+            if let Some(arrival) = self.trading.arrivals.get_mut(slot).filter(|_| !has_rested) {
+                arrival.failure = Some(reason);
+            }
             self.close_order(slot, cause, out);
         } else {
             // No record could say why it closed, so it stays in escrow until its owner ends it.

@@ -9,7 +9,6 @@ use crate::actions::{Stage, Verdict};
 use crate::exchange::Exchange;
 use crate::money;
 use crate::offers::{Activity, Offer, Slot};
-use crate::stops::Placed;
 use crate::tables::{Key, Mark};
 use crate::trading::Manner;
 use crate::trading::edits::{Edit, Refusal, Vacated};
@@ -114,12 +113,11 @@ impl Exchange {
             if edit.counts_picks { (counted, old.counted + old.reserved) } else { (0, 0) };
         if counted < least {
             return Err(Reason::InDoubt);
-        } else if self.cx.check_open(edit.order.limit.market) == Err(Reason::MarketDelisted) {
-            return Err(Reason::MarketDelisted);
         }
+        self.cx.check_open(edit.order.limit.market)?;
         // A stop that came after it ends it in the book. One that has ended can do so no more.
         let (Manner { serial, seen, .. }, key) = (edit.manner, Key::from(&party.order));
-        let placed = Placed { key, receipt: Mark::next(out), entered: Some(edit.entered), serial };
+        let placed = edit.placed(key, Mark::next(out));
         let is_stopped = self.purges.will_end((edit.owner, edit.order.limit.market), placed);
         if !is_stopped {
             let action = Action::Place(edit.order.clone());
@@ -129,11 +127,13 @@ impl Exchange {
         let counted = if edit.order.tif == TimeInForce::Ioc { least } else { counted };
         self.escrow_edit(party, edit, (old, counted), out)?;
         let Some(slot) = self.offers.find(&key) else { return Ok(()) };
+        self.trading.arrivals.get_mut(slot).into_iter().for_each(|it| it.date = Some(edit.date));
         if is_stopped {
             self.offers.update(slot, |offer| offer.activity_mut().entered = Some(edit.entered));
         }
         // It may have expired on its way back, behind the offers that have been ended for that.
         if self.offers[slot].expires_at <= self.cx.now {
+            self.offers.update(slot, |offer| offer.flags.withdraw());
             self.expire_offer(slot, out);
         }
         Ok(())
@@ -165,7 +165,7 @@ impl Exchange {
             // A post-only one that would take has left its old order as it was.
             let reason = edit.refusal.map(|it| it.reason).filter(|it| *it == Reason::WouldTake);
             self.refuse(party, reason.unwrap_or(Reason::NothingToReplace), out);
-            self.release_followers(party, &edit.followers, out);
+            self.release_followers(party, edit, out);
             return self.answer_watchers(&party.order, out);
         };
         let has_all_traded = old.filled >= vacated.old.filled + vacated.old.reserved
@@ -205,8 +205,8 @@ impl Exchange {
         let (Edit { order, manner, .. }, action) = (edit, Action::Place(edit.order.clone()));
         if edit.is_cancelling {
             return Err(Reason::CancelledFirst);
-        } else if edit.is_stopped {
-            return Err(Reason::Stopped);
+        } else if let Some(reason) = edit.veto {
+            return Err(reason);
         } else if edit.counts_picks && old.reserved > 0 {
             return Err(Reason::InDoubt);
         }

@@ -80,7 +80,9 @@ impl Exchange {
             self.cx.waits.requests.lengthen(owner, place, (party.order, position));
         } else if self.try_action(party, (signed, position), (since, Ticket::MAX), out) {
             return;
-        } else if !self.make_room_to_wait(&signed.request, out) {
+        } else if !matches!(*action, Action::RevokeKey { key } if self.suspends_key(party, key))
+            && !self.make_room_to_wait(&signed.request, out)
+        {
             return self.refuse(party, Reason::Overloaded, out);
         } else {
             let (signed, actions) = (signed.clone(), VecDeque::from([(party.order, position)]));
@@ -129,7 +131,7 @@ impl Exchange {
             let (newest, _) = self.cx.waits.requests.of(owner).next_back().expect("it holds room");
             let may_go = |_, _: &Request, it: &Action| !matches!(it, Action::RevokeKey { .. });
             self.end_in_request((owner, newest), may_go, Reason::Overloaded, out);
-            // Revocations wait only behind grants, so what is left goes in this commit.
+            // A revocation waits only behind a grant or for a book, so what is left soon goes.
             if self.cx.waits.requests.get_mut(owner, newest).is_some() {
                 break;
             }
@@ -158,12 +160,18 @@ impl Exchange {
             return true;
         };
         let ruling = match (reason, action) {
+            (Reason::InDoubt, Action::RevokeKey { .. }) => Ruling::Wait,
             (Reason::InDoubt, _) if ticket == Ticket::MAX && self.is_crowded_out(&party.owner) => {
                 Ruling::Refuse(Reason::InDoubt)
             }
             (Reason::InDoubt, _) => self.rule_on_funds(&party.owner, since),
             (Reason::TooManyOpen, Action::Place(_))
                 if self.is_ending_offers(&party.owner, since.height) =>
+            {
+                Ruling::Wait
+            }
+            (Reason::NothingToReplace, Action::Place(Order { replaces: Some(old), .. }))
+                if self.may_keep_its_name(&party.owner, old) =>
             {
                 Ruling::Wait
             }
@@ -296,6 +304,7 @@ impl Exchange {
         let since = Mark::next(out);
         self.resume_sweeps(out);
         self.resume_requests(out);
+        self.forget_suspensions();
         self.follow_late_purges(since, out);
     }
 }

@@ -233,8 +233,8 @@ fn a_cancel_does_not_withdraw_a_replacement_during_its_delay() {
 }
 
 #[test]
-fn nor_does_the_revocation_of_its_key() {
-    assert_eq!(withdrawn(|_| Action::RevokeKey { key: account(1) }), (true, 20));
+fn nor_does_the_revocation_of_its_key_save_the_old_offer() {
+    assert_eq!(withdrawn(|_| Action::RevokeKey { key: account(1) }), (true, 0));
 }
 
 #[test]

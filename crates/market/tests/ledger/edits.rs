@@ -68,3 +68,16 @@ fn an_edit_does_not_spend_what_was_set_aside_for_another() {
         s.finish();
     }
 }
+
+#[test]
+fn an_edit_that_ends_at_its_owners_offer_is_not_answered_as_resting() {
+    let mut s = Script::new(2, 2);
+    let old = s.rest(0, buy(95, 10));
+    s.place(1, sell(95, 2), Ioc);
+    s.rest(1, sell(100, 1));
+    s.rest(0, sell(101, 5));
+    let edit = s.order(0, Order { replaces: Some(old), ..Order::new(buy(103, 10), Gtc) });
+    let Record::Completed(answer) = s.answer(edit) else { panic!("it has traded") };
+    assert_eq!((answer.filled, answer.resting, answer.reason), (1, 0, Some(Reason::SelfTrade)));
+    s.finish();
+}

@@ -186,8 +186,9 @@ fn a_stop_ends_a_replacement_that_waits() {
             placed(&mut s, new).1,
             Some(Replaced { filled: 4, reserved: 0, counted: 4, ..old })
         );
-        let cause = if stop == 4 { CloseCause::DeadMansSwitch } else { CloseCause::CancelAll };
-        assert_eq!((s.closed(new), s.holds(0, BASE).1), (Some((cause, 0, 6)), 0));
+        // After a switch it is not even placed.
+        let closed = (stop != 4).then_some((CloseCause::CancelAll, 0, 6));
+        assert_eq!((s.closed(new), s.holds(0, BASE).1), (closed, 0));
     }
 }
 

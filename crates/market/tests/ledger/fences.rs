@@ -150,10 +150,12 @@ fn nor_does_a_late_renewal_of_a_sessions_switch() {
 
 #[test]
 fn a_switch_of_just_4500_ms_fires_before_the_inputs_of_its_commit() {
-    for span in [4_501, 4_500] {
+    for (span, is_late) in [(4_501, true), (4_500, true), (4_501, false), (4_500, false)] {
         let (mut s, offer) = fenced(5);
         s.act(0, BASE, Action::CancelAllAfter { after_ms: Some(span) });
         let ioc = s.place(1, buy(100, 1), Ioc);
+        // It is escrowed just as the switch is due, or 1 ms before.
+        s.groups[QUOTE.index()].ahead = span - Millis::from(!is_late);
         // The claim comes in the setting's next commit, which is just that much later.
         s.run_for(9);
         s.groups[BASE.index()].ahead = span - 5;
@@ -161,8 +163,8 @@ fn a_switch_of_just_4500_ms_fires_before_the_inputs_of_its_commit() {
         let is_telling = |it: &&Record| matches!(it, Record::Stopped { .. }) || it.step().is_some();
         let first = s.records(BASE).find(is_telling);
         assert!(matches!(first, Some(Record::Stopped { .. })), "{span}: {first:?}");
-        // The ioc was escrowed before the switch was due, and the keeper's own stall is no reason to refuse it.
-        assert_eq!((s.outcome(ioc), s.closed(offer)), (Ok(1), None));
+        let closed = is_late.then_some((CloseCause::DeadMansSwitch, 0, 1));
+        assert_eq!((s.outcome(ioc), s.closed(offer)), (Ok(Lots::from(!is_late)), closed));
     }
 }
 

@@ -5,7 +5,6 @@ use crate::script::*;
 use harbourline_market::bounds::Room;
 use harbourline_types::*;
 
-const DELAY: Millis = 200;
 const OWNER: u64 = 0;
 const KEY: u64 = 1;
 const OTHER: u64 = 2;
@@ -63,21 +62,6 @@ fn known_issue_an_owners_key_cannot_be_revoked() {
 }
 
 #[test]
-#[should_panic(expected = "the offer traded after its switch was due")]
-fn known_issue_an_offer_trades_for_its_markets_delay_after_its_switch_was_due() {
-    let taken_after = |lateness| {
-        let mut s = Script::delaying((2, 3), DELAY);
-        s.rest(OWNER, sell(100, 1));
-        let setting = s.act(OWNER, BASE, Action::CancelAllAfter { after_ms: Some(500) });
-        assert_eq!(s.outcome(setting), Ok(0));
-        s.run_for(500 + lateness);
-        ioc(&mut s, OTHER, buy(100, 1))
-    };
-    assert_eq!(taken_after(DELAY + 20), 0);
-    assert_eq!(taken_after(20), 0, "the offer traded after its switch was due");
-}
-
-#[test]
 #[should_panic(expected = "an id that was never used is said to have perhaps run")]
 fn known_issue_a_crowded_group_takes_a_skipped_client_id_for_a_used_one() {
     let skipped = |room| {
@@ -115,30 +99,4 @@ fn known_issue_a_keeper_sees_the_owner_of_a_bid_that_never_trades() {
     assert!(!is_shown(sell(1, 1), Gtc));
     let shown = [Gtc, Ioc].map(|tif| is_shown(buy(1, 1), tif));
     assert_eq!(shown, [false; 2], "the other group is told whose it is");
-}
-
-#[test]
-#[should_panic(expected = "the revoked key's edit is placed")]
-fn known_issue_an_edit_that_waits_in_its_book_is_placed_after_its_keys_revocation() {
-    let is_placed = |comes_first| {
-        let mut s = Script::delaying((2, 3), DELAY);
-        grant(&mut s, BASE);
-        let old = s.rest(OWNER, sell(100, 1));
-        let edit = Order { replaces: Some(old), ..Order::new(sell(90, 1), Gtc) };
-        let edit = s.request(OWNER, BASE, vec![Action::Place(edit)]);
-        let edit = Request { signer: Some(account(KEY)), ..edit };
-        if comes_first {
-            s.submit(KEY, &edit);
-            s.run_for(DELAY / 4);
-        }
-        let revocation = s.act(OWNER, BASE, Action::RevokeKey { key: account(KEY) });
-        assert_eq!((s.outcome(revocation), s.closed(old)), (Ok(0), None));
-        if !comes_first {
-            s.submit(KEY, &edit);
-        }
-        s.run_for(5 * DELAY);
-        ioc(&mut s, OTHER, buy(90, 1)) > 0
-    };
-    assert!(!is_placed(false));
-    assert!(!is_placed(true), "the revoked key's edit is placed");
 }

@@ -24,6 +24,7 @@ mod gone;
 
 mod crosses;
 mod fences;
+mod from_format_7;
 mod harness;
 mod healings;
 mod jams;

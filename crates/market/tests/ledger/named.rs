@@ -287,12 +287,61 @@ fn a_reduction_follows_its_client_id_past_edits_that_the_book_refuses() {
 }
 
 #[test]
-#[should_panic(expected = "the old quote stays")]
-fn known_issue_a_cancel_by_a_refused_edits_own_id_leaves_the_old_offer() {
-    let mut s = edited_to(&[]);
-    let (old, _) = found(&mut s).unwrap();
-    let order = s.act(0, BASE, replacing(old, sell(5, 10), TimeInForce::PostOnly));
+fn a_cancel_or_reduction_by_a_refused_edits_own_id_is_sent_on_to_the_old_offer() {
+    let ways: [fn(ActionId) -> Action; 2] = [
+        |order| Action::Cancel { order },
+        |order| Action::Reduce { order, market: MarketId(0), lots: 1 },
+    ];
+    // Sent while the edits wait, and after their refusals.
+    for (way, pause, edits) in (0..8).map(|it| (it & 1, [20, 400][it >> 1 & 1], 1 + (it >> 2))) {
+        let mut s = edited_to(&[]);
+        let (old, _) = found(&mut s).unwrap();
+        let post = |old, price| replacing(old, sell(price, 10), TimeInForce::PostOnly);
+        let edit = (0..edits).fold(old, |last, nth| s.act(0, BASE, post(last, [5, 8][nth])));
+        s.run_for(pause);
+        for id in [(); 2].map(|()| s.act(0, BASE, ways[way](edit))) {
+            let Record::Duplicate(answer) = s.answer(id) else { panic!("the old quote stays") };
+            assert_eq!(answer.instead(), Some(&ways[way](old)));
+        }
+        answer_to(&mut s, 0, ways[way](old));
+        assert_eq!(s.holds(0, BASE).1, [0, 10][way]);
+        s.finish();
+    }
+}
+
+#[test]
+fn a_second_edit_inherits_the_client_id_if_the_first_leaves_the_old_offer() {
+    for (first, outcome) in [(5, Ok(0)), (8, Err(Reason::NothingToReplace))] {
+        let mut s = edited_to(&[]);
+        let (old, _) = found(&mut s).unwrap();
+        let edits = [first, 20, 30].map(|price| {
+            let edit = replacing(old, sell(price, 10), TimeInForce::PostOnly);
+            let edit = with(&mut s, edit, Extra::Inherits(ask()));
+            let id = s.submit(0, &edit);
+            s.run_for(20);
+            id
+        });
+        assert_eq!(
+            [1, 2].map(|nth| s.outcome(edits[nth])),
+            [outcome, Err(Reason::NothingToReplace)]
+        );
+        assert_eq!(holder(&mut s), Some(edits[usize::from(outcome.is_ok())]));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_cancel_by_client_id_finds_an_offer_in_the_market_that_an_edit_is_leaving() {
+    let mut s = Script::delaying((3, 2), 200);
+    let old = named(&mut s, 0, "ask", &quote());
+    s.answer(old);
+    let edit =
+        with(&mut s, replacing(old, on(1, sell(9, 1)), TimeInForce::Gtc), Extra::Inherits(ask()));
+    s.submit(0, &edit);
     s.run_for(20);
-    answer_to(&mut s, 0, Action::Cancel { order });
-    assert_eq!(s.holds(0, BASE).1, 0, "the old quote stays");
+    let order = NamedOrder::new(ask(), Some(MarketId(0))).into();
+    let cancel = s.act(0, BASE, Action::CancelNamed { order });
+    assert!(!is_unknown(s.answer(cancel)));
+    assert_eq!(s.holds(0, BASE).1, 0);
+    s.finish();
 }

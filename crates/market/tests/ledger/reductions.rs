@@ -413,3 +413,43 @@ fn early_reductions_that_lapse_together_are_refused_over_several_commits() {
     let most = heights.chunk_by(|one, other| one == other).map(<[_]>::len).max();
     assert_eq!((heights.len(), most), (8192, Some(1024)));
 }
+
+#[test]
+fn a_reduction_below_what_a_fill_holds_keeps_the_offer_if_that_fails() {
+    for (is_lost, size) in [(true, 5), (true, 6), (false, 5), (false, 6)] {
+        let mut s = Script::new(3, 2);
+        s.conditions.repeats = 0.0;
+        let ask = s.rest(0, sell(100, 10));
+        s.place(1, buy(100, 6), Ioc);
+        // The keeper grants the claim, and is cut off before or after the sender has heard that.
+        s.run_for(if is_lost { 9 } else { 14 });
+        s.cut.insert(BASE);
+        let reduction =
+            s.act(0, BASE, Action::Reduce { order: ask, market: MarketId(0), lots: size });
+        s.run_for(6_000);
+        s.finish();
+        match s.answer(reduction) {
+            Record::Reduced(reduced) => assert!(is_lost && reduced.size == size),
+            Record::Closed(closed) => assert!(!is_lost && closed.filled == 6),
+            other => panic!("{other:?}"),
+        }
+        let ioc = s.place(1, buy(100, 10), Ioc);
+        assert_eq!(s.outcome(ioc), Ok(if is_lost { size } else { 0 }));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_reduction_between_two_edits_that_lose_their_turns_runs_between_them() {
+    let mut s = Script::delaying((2, 3), 500);
+    s.rest(2, buy(100, 1));
+    let (ask, bid) = (s.rest(0, sell(105, 10)), s.rest(1, buy(90, 1)));
+    let edit = |old, limit| crate::endings::replacing(old, limit, Gtc);
+    let reduction = Action::Reduce { order: ask, market: MarketId(0), lots: 5 };
+    let request =
+        s.request(0, BASE, vec![edit(ask, sell(100, 10)), reduction, edit(ask, sell(99, 10))]);
+    s.submit(0, &request);
+    s.run_for(150);
+    s.act(1, QUOTE, edit(bid, buy(105, 1)));
+    s.finish();
+}

@@ -266,8 +266,8 @@ fn a_new_grant_revives_nothing_that_waited_in_the_ledger_and_bars_no_later_cance
     s.submit(KEY, &Request { signer: Some(key), ..later });
     s.finish();
     assert_eq!(s.outcome(waiting.id_at(1)), Err(Reason::NotAuthorised));
-    // The edit was in its book by then, and nothing withdraws that (D10).
-    assert_eq!((s.closed(other).is_some(), s.holds(OWNER, QUOTE)), (true, (-2, 2)));
+    // The edit was in its book by then, so it ends its old offer, but places nothing (D12).
+    assert_eq!((s.closed(other).is_some(), s.holds(OWNER, QUOTE)), (true, (0, 0)));
 }
 
 #[test]
@@ -548,8 +548,7 @@ fn a_revoked_keys_stop_bars_no_order_that_has_heard_of_it() {
 }
 
 #[test]
-#[should_panic(expected = "the leaked key's order stays")]
-fn known_issue_a_revoked_keys_order_outlasts_a_cancel_all_of_the_session_that_it_named() {
+fn no_revoked_keys_order_outlasts_a_cancel_all_of_the_session_that_it_named() {
     let is_ended = |session| {
         let (mut s, key) = (with_issuer(2), account(KEY));
         by_owner(&mut s, vec![Action::GrantKey { key }]);
@@ -565,7 +564,9 @@ fn known_issue_a_revoked_keys_order_outlasts_a_cancel_all_of_the_session_that_it
         let stop = s.request(OWNER, QUOTE, vec![Action::CancelAll { market: None }]);
         let stop = s.submit(OWNER, &Request { seen, ..stop });
         s.answer(stop);
-        s.closed(bid).is_some()
+        let is_ended = s.closed(bid).is_some();
+        s.finish();
+        is_ended
     };
     assert!(is_ended(2));
     assert!(is_ended(1), "the leaked key's order stays");

@@ -149,7 +149,9 @@ fn one_that_is_not_renewed_passes_no_earlier_order() {
         s.outcome(ioc)
     };
     assert_eq!(filled(50), Ok(1));
-    assert_eq!(filled(1), Ok(1), "the lapse passed it");
+    // It is escrowed 5 ms after it is sent.
+    assert_eq!(filled(6), Ok(1), "the lapse passed it");
+    assert_eq!(filled(5), Ok(0));
 }
 
 #[test]

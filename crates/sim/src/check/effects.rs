@@ -3,14 +3,15 @@
 
 use super::{
     Records,
+    answers::answer,
     liveness::{groups_of, is_sound},
 };
 use crate::world::{Sent, World};
 use anyhow::{Result, ensure};
 use harbourline_client::{Answer, Outcome};
 use harbourline_types::{
-    Action, ActionId, CloseCause, Effects, FillStage, GroupId, Lots, Order, Record, RecordRef,
-    TimeInForce,
+    Action, ActionId, CloseCause, Effects, FillStage, GroupId, Limit, Lots, Order, Reason, Record,
+    RecordRef, TimeInForce,
 };
 use std::collections::BTreeMap;
 
@@ -105,22 +106,57 @@ fn check_replacements(
 /// An order ends as a self-trade only if an offer of its owner's that it crosses may have been in the book. No order
 /// ends another (D8).
 fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Records) -> Result<()> {
-    for (sent, answer) in answered {
-        let ended = effects(answer).map_or(&[][..], |effects| &effects.own_offers);
-        ensure!(ended.is_empty(), "{} says that it has ended {ended:?}", sent.id);
-    }
-    for (at, id) in closed_by(CloseCause::SelfTrade, records) {
-        let Some(order) = world.sent.iter().find(|sent| sent.id == id) else { continue };
-        let Some(Order { limit: ours, .. }) = placed(order) else { continue };
-        let was_in_way = |other: &Sent| {
-            placed(other).is_some_and(|Order { limit: theirs, tif, .. }| {
+    let time = |at| world.committed_at(at).unwrap_or(world.now);
+    let closes = records.iter().filter_map(|(at, _, record)| match record {
+        Record::Closed(closed) => Some((closed.order, (time(*at), closed.cause))),
+        _ => None,
+    });
+    let closes = BTreeMap::from_iter(closes);
+    for (order, said) in answered {
+        let ended = effects(said).map_or(&[][..], |effects| &effects.own_offers);
+        ensure!(ended.is_empty(), "{} says that it has ended {ended:?}", order.id);
+        let reason = match &said.record {
+            Record::Refused { reason, .. } => Some(*reason),
+            Record::Completed(completed) => completed.reason,
+            _ => None,
+        };
+        let closed = closes.get(&order.id).filter(|(_, cause)| *cause == CloseCause::SelfTrade);
+        let told = (reason == Some(Reason::SelfTrade)).then(|| time(said.at));
+        let Some(met_at) = closed.map(|it| it.0).or(told).filter(|_| said.id == order.id) else {
+            continue;
+        };
+        let crosses = |theirs: &Limit| {
+            order.act.action.limits().any(|ours| {
                 (theirs.market, theirs.side) == (ours.market, ours.side.opposite())
                     && ours.side.accepts(ours.price, theirs.price)
-                    && matches!(tif, TimeInForce::Gtc | TimeInForce::PostOnly)
-            }) && world.committed_at(at).is_none_or(|time| other.at <= time)
+            })
         };
-        let mut own = world.sent.iter().filter(|other| other.act.owner == order.act.owner);
-        ensure!(own.any(was_in_way), "{id} has met no offer of its owner's");
+        let may_rest = |other: &&Sent| {
+            placed(other).is_some_and(|it| {
+                crosses(&it.limit) && matches!(it.tif, TimeInForce::Gtc | TimeInForce::PostOnly)
+            })
+        };
+        let was_in_way = |other: &Sent| {
+            let said = answer(other).filter(|said| said.id == other.id);
+            let never_rested = said.filter(|said| said.resting() == 0).map(|said| time(said.at));
+            let Some(gone_at) = closes.get(&other.id).map(|it| it.0).or(never_rested) else {
+                return true;
+            };
+            // A sender ends a bid alone in a cut, and at its expiry by its own clock (D14, D18).
+            order.at <= gone_at
+                || world.plan.during(other.at..met_at).may_part(&groups(world, other))
+                || placed(other).is_some_and(|it| it.expires_at.is_some())
+                || !is_sound(world, &groups(world, other))
+        };
+        let own = world
+            .sent
+            .iter()
+            .filter(|other| other.act.owner == order.act.owner && other.at <= met_at);
+        ensure!(
+            own.filter(may_rest).any(was_in_way),
+            "{} has met no offer of its owner's",
+            order.id
+        );
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! Finds within a second that files have gone (K5). The scrubber's next pass may be days away, and a
 //! member must not be ready meanwhile.
 
+use super::Lookup;
 use super::catalog::{ClosedFile, Shared};
 use super::{ARCHIVE, History, archive, list_archive, list_in};
 use std::collections::BTreeSet;
@@ -52,6 +53,11 @@ pub struct Inspector([(PathBuf, Shared, RollCall); 2]);
 impl Inspector {
     pub(crate) fn new(kept: [&History; 2]) -> Inspector {
         Inspector(kept.map(|it| (it.directory.clone(), it.catalog.clone(), RollCall::default())))
+    }
+
+    /// For reading history on the caller's thread.
+    pub fn lookup(&self) -> Lookup {
+        Lookup::new(self.0[0].1.clone())
     }
 
     /// Whether every file is there whose loss has not been told. It blocks while an archive hangs.

@@ -28,6 +28,8 @@ pub enum Membership {
     PresentBesideLiar(Seat),
     /// How far this member finds that its group must save disk space. It replaces its last word (K6).
     MustSaveSpace(Shortage),
+    /// The bids that this member's history says were to end, as format 7's ledger came to its end (D25).
+    Passed(Vec<crate::ActionId>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -241,6 +241,9 @@ impl Book {
                 self.sweeps.push(waiter.ticket, (**sweep).clone(), waiter.wait.delayed_until);
                 self.sweeps.release(waiter.ticket);
             }
+            (Entry::Veto { .. } | Entry::Warning { .. }, _) => {
+                return Err(fault!(Priority, "format 7 has no such entry"));
+            }
             (Entry::Place { .. } | Entry::Replace(_), None) => unreachable!("these have an order"),
         }
         Ok(())

@@ -9,7 +9,7 @@ use crate::Map;
 use crate::book::Wait;
 use crate::violation::{Check, fault, require};
 use harbourline_types::book::{Entry, MOST_WAITING_ORDERS, Ticket};
-use harbourline_types::{Account, ActionId, Lots, Millis, Side, Ticks, TimeInForce};
+use harbourline_types::{Account, ActionId, Lots, Millis, Reason, Side, Ticks, TimeInForce};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The first so many waiting orders are those that one pick or end is held against.
@@ -38,6 +38,10 @@ pub struct Waiter {
     pub has_yielded: bool,
     /// Whether it may not take.
     pub is_barred: bool,
+    /// Why it places nothing.
+    pub veto: Option<Reason>,
+    /// For a switch's stop, the first arrival that was escrowed when that was due. It has its place just ahead (D13).
+    ahead_of: Option<u64>,
 }
 
 impl Wait {
@@ -68,6 +72,10 @@ impl Waiter {
             }
             entry => entry.target() == Some(offer.id()),
         }
+    }
+
+    fn is_due_for(&self, order: &Waiter) -> bool {
+        self.ahead_of.is_some_and(|first| first <= order.arrival)
     }
 
     /// The offers that it would end or change now.
@@ -110,6 +118,12 @@ pub struct Line {
     by_price: BTreeSet<(Side, Ticks, u64)>,
     ends: BTreeSet<(ActionId, u64)>,
     stops: BTreeSet<((Side, Account), u64)>,
+    /// The stops of asks' switches that have no place yet, by the times that they carry.
+    switches: BTreeSet<(Millis, u64)>,
+    /// The orders that wait, each with the reasons for which its sender has vetoed it.
+    vetoes: Map<ActionId, Vec<Reason>>,
+    /// When the switches of these owners' bids are due.
+    warnings: Map<Account, Millis>,
     /// The sender's ends up to this arrival wait for no delay, since it was cut off (D17).
     undelayed_through: u64,
 }
@@ -133,7 +147,27 @@ impl Line {
                 self.by_price.extend(may_rest.then_some((side, order.limit.price, arrival)));
             }
             Entry::Stop(stop) => _ = self.stops.insert(((side, stop.owner), arrival)),
+            Entry::Veto { order, reason, .. } => {
+                self.vetoes.get_mut(order).into_iter().for_each(|all| all.push(*reason));
+            }
             entry => self.ends.extend(entry.target().map(|order| (order, arrival))),
+        }
+        self.vetoes.extend(entry.placing().map(|new| (new.party.order, Vec::new())));
+        if let (Entry::Stop(stop), Some(_), Side::Buy) = (&entry, entry.due(), side) {
+            let waiting = self.waiters.values().filter(|it| it.owner() == Some((side, stop.owner)));
+            for new in waiting
+                .filter_map(|it| it.entry.placing())
+                .filter(|it| stop.scope.covers(it.serial))
+            {
+                self.vetoes.entry(new.party.order).or_default().push(Reason::Stopped);
+            }
+        }
+        self.switches.extend(entry.due().filter(|_| side == Side::Sell).map(|due| (due, arrival)));
+        if let Some(date) = entry.buyers_date() {
+            for (_, stop) in self.switches.extract_if(..=(date.min(came.time), u64::MAX), |_| true)
+            {
+                self.waiters.entry(stop).and_modify(|stop| stop.ahead_of = Some(arrival));
+            }
         }
         if side == Side::Buy && entry.is_end() && wait.delayed_until == 0 {
             self.undelayed_through = arrival;
@@ -154,6 +188,8 @@ impl Line {
                 is_confirmed,
                 has_yielded: false,
                 is_barred,
+                veto: None,
+                ahead_of: None,
             },
         );
     }
@@ -163,6 +199,12 @@ impl Line {
         self.end_turn(&waiter);
         waiter.entry.target().map(|order| self.ends.remove(&(order, waiter.arrival)));
         waiter.owner().map(|owner| self.stops.remove(&(owner, waiter.arrival)));
+        waiter.entry.due().map(|due| self.switches.remove(&(due, waiter.arrival)));
+        waiter.entry.placing().map(|new| self.vetoes.remove(&new.party.order));
+        if let Entry::Warning { owner, due, .. } = waiter.entry {
+            self.warnings.remove(&owner);
+            self.warnings.extend(due.map(|due| (owner, due)));
+        }
         Some(waiter)
     }
 
@@ -197,7 +239,10 @@ impl Line {
             )?;
             waiter.is_confirmed = true;
         } else if has_turn {
-            let has_cause = is_edit || !self.is_empty() || book.offers.best_tied(&order).is_some();
+            let has_cause = is_edit
+                || !self.is_empty()
+                || book.offers.best_tied(&order).is_some()
+                || self.is_warned(entry, &order, book);
             require!(is_first && has_cause, Priority, "{entry:?} waits for nothing");
             self.orders.insert((ticket.side, waiter.arrival));
             let takes = is_edit.then(|| waiter.takes(book));
@@ -216,6 +261,13 @@ impl Line {
         Ok(())
     }
 
+    /// Whether a sale crosses a bid whose switch may have been due for it.
+    fn is_warned(&self, entry: &Entry, order: &Offer, book: &Matching) -> bool {
+        let mut dues =
+            book.offers.within(order).filter_map(|it| self.warnings.get(&it.order.party.owner));
+        dues.any(|due| entry.is_sale_from(*due))
+    }
+
     /// Only an edit that has lost its turn may be kept from taking, or an order that finds the line full (D12, D24).
     pub fn bar(&mut self, ticket: Ticket) -> Check {
         let is_full = self.waiters.len() > MOST_WAITING_ORDERS;
@@ -227,6 +279,29 @@ impl Line {
         let waiter = waiter.filter(has_cause);
         waiter.ok_or_else(|| fault!(Priority, "{ticket:?} is barred for nothing"))?.is_barred =
             true;
+        Ok(())
+    }
+
+    /// An order is vetoed for a closed market, or on the word of its own group, which could have refused it anyway.
+    pub fn veto(&mut self, ticket: Ticket, reason: Reason, down: Option<Reason>) -> Check {
+        let waiter = self.arrivals.get(&ticket).and_then(|arrival| self.waiters.get_mut(arrival));
+        let has_cause = |waiter: &&mut Waiter| {
+            let (Some(new), is_edit) = (waiter.entry.placing(), waiter.entry.is_end()) else {
+                return false;
+            };
+            is_edit && down == Some(reason) && reason.closes_market()
+                || match ticket.side {
+                    Side::Buy => {
+                        self.vetoes.get(&new.party.order).is_some_and(|all| all.contains(&reason))
+                    }
+                    Side::Sell => {
+                        is_edit && matches!(reason, Reason::Stopped | Reason::NotAuthorised)
+                    }
+                }
+        };
+        let waiter = waiter.filter(has_cause);
+        waiter.ok_or_else(|| fault!(Priority, "{ticket:?} is vetoed for nothing"))?.veto =
+            Some(reason);
         Ok(())
     }
 
@@ -242,7 +317,8 @@ impl Line {
             Priority,
             "{entry:?} comes before its delay is over"
         );
-        require!(!wait.is_fenced(now), Priority, "{entry:?} comes before its fence");
+        let is_fenced = wait.is_fenced(now) && waiter.ahead_of.is_none();
+        require!(!is_fenced, Priority, "{entry:?} comes before its fence");
         Ok(())
     }
 
@@ -276,9 +352,10 @@ impl Line {
             return Err(fault!(Priority, "{entry:?} takes what the earlier {rival:?} waits for"));
         }
         let ends = listed(&self.ends, offer.id()).chain(listed(&self.stops, owner));
-        let end = ends
-            .map(|arrival| &self.waiters[&arrival])
-            .find(|end| ahead(end) && end.wait.is_surely_over(taker.came) && end.covers(offer));
+        let end = ends.map(|arrival| &self.waiters[&arrival]).find(|end| {
+            let has_place = end.wait.is_surely_over(taker.came) || end.is_due_for(taker);
+            ahead(end) && has_place && end.covers(offer)
+        });
         match end.map(|end| &end.entry) {
             Some(end) => Err(fault!(Priority, "{entry:?} takes what the earlier {end:?} ends")),
             None => Ok(()),
@@ -287,7 +364,8 @@ impl Line {
 
     /// Whether an order surely came before an end's fence and delay had passed.
     fn is_let_in(&self, order: &Waiter, end: &Waiter) -> bool {
-        self.is_delayed(end, order.came) || end.wait.is_fenced(order.came)
+        (self.is_delayed(end, order.came) || end.wait.is_fenced(order.came))
+            && !end.is_due_for(order)
     }
 
     /// None of the orders that are `ahead` would take an offer that `end` ends.
@@ -310,8 +388,11 @@ impl Line {
 
     /// An entry is about to take effect. It ends no offer that an entry ahead of it takes or changes.
     pub fn check_ends(&self, end: &Waiter, book: &Matching) -> Check {
-        let ahead =
-            |it: &Waiter| it.arrival < end.arrival || !end.is_confirmed && self.is_let_in(it, end);
+        let is_late = |it: &Waiter| end.entry.due().is_some_and(|due| it.entry.is_sale_from(due));
+        let ahead = |it: &Waiter| {
+            (it.arrival < end.arrival || !end.is_confirmed && self.is_let_in(it, end))
+                && !is_late(it)
+        };
         self.check_spares(end, ahead, book)?;
         let first = end.entry.target().and_then(|id| listed(&self.ends, id).next());
         let earlier = first.filter(|it| *it < end.arrival).map(|it| &self.waiters[&it].entry);

@@ -110,8 +110,8 @@ impl Matching {
         (plan.left > 0).then(|| plan.halt.unwrap_or(Reason::NotEnoughOffered))
     }
 
-    pub fn place(&mut self, order: Offer, is_barred: bool) {
-        match is_barred.then_some(Reason::Contended).or_else(|| self.bar(&order)) {
+    pub fn place(&mut self, order: Offer, refusal: Option<Reason>) {
+        match refusal.or_else(|| self.bar(&order)) {
             Some(reason) => self.rulings.push((order, Ruling::Ended(refused(reason)))),
             None => self.start(order),
         }
@@ -126,9 +126,7 @@ impl Matching {
     pub fn reduce(&mut self, id: &ActionId, size: Lots, number: u64) {
         let Some(&offer) = self.offers.get(id) else { return };
         let lots = size.saturating_sub(offer.counted).min(offer.order.limit.lots);
-        // A sender may have reduced it alone, and will then refuse the picks that are still open (D18).
-        let is_unsure = self.down.is_some() && offer.side() == Side::Buy;
-        let picked = offer.picked.saturating_sub(if is_unsure { offer.unsettled } else { 0 });
+        let picked = offer.picked.saturating_sub(offer.unsettled);
         if size <= offer.counted.saturating_add(picked) && lots < offer.order.limit.lots {
             self.end(id, Ending::Entry(number));
         } else {
@@ -152,14 +150,20 @@ impl Matching {
         }
     }
 
-    pub fn replace(&mut self, edit: &Replacing, new: Offer, is_barred: bool, has_lapsed: bool) {
+    pub fn replace(
+        &mut self,
+        edit: &Replacing,
+        new: Offer,
+        (is_barred, veto): (bool, Option<Reason>),
+        has_lapsed: bool,
+    ) {
         let old = self.offers.get(&edit.old).filter(|old| old.is_owners(&new)).copied();
         let is_silent = has_lapsed || self.down.is_some();
         let is_unsure = |old: Offer| old.tied > 0 || old.unsettled > 0 && is_silent;
         let is_unsure = edit.counts_picks && old.is_some_and(is_unsure);
         let sized = self.sized(edit, new).and_then(|new| {
             let is_barred = is_barred && self.would_take(&new);
-            let reason = self.bar(&new).or(is_unsure.then_some(Reason::InDoubt));
+            let reason = veto.or_else(|| self.bar(&new)).or(is_unsure.then_some(Reason::InDoubt));
             reason.or(is_barred.then_some(Reason::Contended)).map_or(Ok(new), Err)
         });
         if old.is_some() && !matches!(sized, Err(Reason::WouldTake)) {

@@ -62,16 +62,27 @@ impl Book {
         }
         self.line.check_ends(waiter, book)?;
         match (&waiter.entry, waiter.order()) {
+            (Entry::Replace(_), _)
+                if waiter.veto.is_none() && book.down.is_some_and(|it| it.closes_market()) =>
+            {
+                return Err(fault!(Priority, "{:?} runs in a closed market", waiter.entry));
+            }
             (Entry::Replace(edit), Some(new)) => {
                 let new = match self.ranks.remove(&waiter.ticket).filter(|_| book.down.is_some()) {
                     Some(rank) => Offer { rank, ..new },
                     None => Offer { since: book.now, ..new },
                 };
-                book.replace(edit, new, waiter.is_barred, waiter.has_lapsed(self.heard))
+                book.replace(
+                    edit,
+                    new,
+                    (waiter.is_barred, waiter.veto),
+                    waiter.has_lapsed(self.heard),
+                )
             }
             (_, Some(order)) => {
                 let since = if waiter.has_yielded { book.now } else { order.since };
-                book.place(Offer { since, ..order }, waiter.is_barred)
+                let bar = waiter.veto.or(waiter.is_barred.then_some(Reason::Contended));
+                book.place(Offer { since, ..order }, bar)
             }
             (Entry::End { order, .. }, _) => book.end(order, Ending::Entry(number)),
             (Entry::Reduce { order, lots, .. }, _) => book.reduce(order, *lots, number),
@@ -106,6 +117,10 @@ impl Rules for Book {
 
     fn bar(&mut self, ticket: Ticket) -> Check {
         self.line.bar(ticket)
+    }
+
+    fn veto(&mut self, ticket: Ticket, reason: Reason) -> Check {
+        self.line.veto(ticket, reason, self.matching.down)
     }
 
     fn release(&mut self, ticket: Ticket) -> Check {

@@ -51,10 +51,10 @@ fn judge(
     let is_ask = end.ticket.side == Side::Sell;
     // The sender may have ended its own offers alone, so the book only catches up (D18).
     if is_ask || !was_down {
-        let is_late = waited >= view.genesis.cancel_delay(book.market);
+        let is_late = book.now.time >= end.delayed_until(view.genesis.cancel_delay(book.market));
         require!(tally, is_late, "{entry:?} took effect at {at:?}, after only {waited} ms");
     }
-    if is_ask && waited < view.genesis.timings.fill_deadline_ms {
+    if is_ask && end.ahead_of.is_none() && waited < view.genesis.timings.fill_deadline_ms {
         let fence = view.steps.fence(end.entered.at, book.sender);
         let is_answered = fence.is_some_and(|it| it.question <= book.heard);
         require!(tally, is_answered, "{entry:?} took effect at {at:?}, before its fence");
@@ -68,7 +68,8 @@ fn judge(
 pub fn close_offers(view: &View, tally: &mut Tally) {
     follow(view, |book, happening| {
         let Happening::Runs(end, _) = *happening else { return };
-        let ends = |it: &Offer| !matches!(*end.entry, Entry::Reduce { lots, .. } if !it.is_ended_by(lots, book.down.is_some()));
+        let ends =
+            |it: &Offer| !matches!(*end.entry, Entry::Reduce { lots, .. } if !it.is_ended_by(lots));
         for offer in book.covered(end).into_iter().filter(|it| it.free() > 0 && ends(it)) {
             let (id, at) = (offer.id(), book.now.at);
             let Some(act) =

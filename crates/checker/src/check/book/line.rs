@@ -1,6 +1,7 @@
 //! No entry runs before one ahead of it whose offers it takes or ends, and none goes past a sweep's picks (D10, D15).
 
 use super::state::{Offer, lots_of};
+use super::waits::{is_earlier_of_its_owner, reads};
 use super::{Book, Happening, Waiter, Want, follow, longest_tie};
 use crate::check::calm::Troubles;
 use crate::check::view::View;
@@ -10,13 +11,24 @@ use crate::log::Event;
 use crate::wire::{Action, Id, Side};
 use std::collections::{BTreeMap, HashSet};
 
+/// A new order that would wait behind so many is refused (D24).
+const MOST_WAITING: usize = 4_096;
+
 /// With no fault, an order is `contended` only if a sweep's picks were in its way, or it had lost its turn.
 pub fn contended_is_true(view: &View, tally: &mut Tally) {
     let (troubles, mut explained) = (Troubles::of(view), HashSet::new());
+    let mut have_lost = HashSet::new();
     follow(view, |book, happening| {
+        if let Happening::Moves(&Move::Waits { ticket, holds: false }) = *happening {
+            let edit = book.waiters.get(&ticket).filter(|it| may_lose_its_turn(book, it));
+            have_lost.extend(edit.and_then(|it| it.entry.placing()).map(|it| it.party.order));
+        }
         let Happening::Runs(waiter, _) = *happening else { return };
         let Some(order) = waiter.entry.placing() else { return };
-        tally.checked += 1;
+        let (id, finds_no_room) =
+            (order.party.order, !waiter.entry.is_end() && book.waiters.len() >= MOST_WAITING);
+        let has_cause = !waiter.is_barred || finds_no_room || have_lost.contains(&id);
+        require!(tally, has_cause, "{id:?} is kept from taking at {:?}, for nothing", book.now.at);
         if waiter.is_barred || book.within(Want::of(order)).any(|it| book.is_tied(it)) {
             explained.insert(order.party.order);
         }
@@ -30,6 +42,20 @@ pub fn contended_is_true(view: &View, tally: &mut Tally) {
         let is_calm = troubles.spares(&view.groups_of(act), act.sent_us() / 1000, until);
         require!(tally, !is_calm, "{id:?} was contended, with no fault and nothing in its way");
     }
+}
+
+/// An edit gives up its turn only to a later order for its old offer, or to an earlier entry of its owner's (D12).
+fn may_lose_its_turn<'a>(book: &Book<'a>, edit: &Waiter<'a>) -> bool {
+    let old = edit.entry.target().and_then(|id| book.offer(id));
+    let needs_old = |other: &Waiter<'a>| {
+        other.entered.step > edit.entered.step
+            && old.is_some_and(|old| reads(book, other).iter().any(|want| want.meets(old)))
+    };
+    edit.has_turn
+        && book
+            .waiters
+            .values()
+            .any(|other| needs_old(other) || is_earlier_of_its_owner(book, edit, other))
 }
 
 /// No order goes past lots that a sweep has picked, and no sweep does for a worse price. Nor does an order come up
@@ -102,7 +128,12 @@ pub fn turns_are_kept(view: &View, tally: &mut Tally) {
                         && (left < lots + lots_of(picks, Some(*id))
                             || ended.iter().any(|it| it.id() == *id))
                 };
-                let takes = if earlier.has_turn { would_take(book, earlier) } else { Vec::new() };
+                let is_late = runner.entry.due().is_some_and(|due| earlier.entry.is_sale_from(due));
+                let takes = if earlier.has_turn && !is_late {
+                    would_take(book, earlier)
+                } else {
+                    Vec::new()
+                };
                 let lost = takes.into_iter().find(is_lost).map(|it| it.0);
                 let (lost, entry) =
                     (lost.or(takes_from_end(book, runner, picks, earlier)), earlier.entry);
@@ -131,9 +162,10 @@ fn would_take<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Vec<(Id, u64)> {
 fn takes_from_end(book: &Book, taker: &Waiter, picks: &[Pick], end: &Waiter) -> Option<Id> {
     let view = book.view;
     let fence = view.steps.fence(end.entered.at, book.sender);
-    let has_joined = end.entered.time + view.genesis.cancel_delay(book.market)
+    let has_joined = end.delayed_until(view.genesis.cancel_delay(book.market))
         <= taker.entered.time
-        && (end.ticket.side == Side::Buy || fence.is_some_and(|it| it.question <= taker.heard));
+        && (end.ticket.side == Side::Buy || fence.is_some_and(|it| it.question <= taker.heard))
+        || end.ahead_of.is_some_and(|first| first <= taker.entered.step);
     let is_ended = |offer: &&Offer| match end.entry {
         Entry::Stop { .. } => book.covered(end).iter().any(|it| it.id() == offer.id()),
         entry => entry.target() == Some(offer.id()),

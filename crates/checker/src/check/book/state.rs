@@ -40,6 +40,17 @@ pub struct Waiter<'a> {
     pub is_barred: bool,
     /// Whether the book was down when it came.
     pub is_from_outage: bool,
+    /// For a switch's stop, the step at which the first bid came that was escrowed when that was due (D13).
+    pub ahead_of: Option<u64>,
+    /// Whether its book has been down since it came.
+    pub was_down: bool,
+}
+
+impl Waiter<'_> {
+    /// When its delay is over (D10, D13).
+    pub fn delayed_until(&self, delay: u64) -> u64 {
+        (self.entered.time + delay).min(self.entry.due().unwrap_or(u64::MAX))
+    }
 }
 
 /// What a sweep that has not ended has picked.
@@ -78,6 +89,10 @@ pub struct Book<'a> {
     pub heard: u64,
     /// While picks that made no fill have yet to come back.
     pub is_blind: bool,
+    /// The last order of which the keeper has said that it places nothing (D12).
+    vetoed: Option<Id>,
+    /// When the switches of these owners' bids are due, as their sender has warned (D13).
+    pub warnings: HashMap<Key, u64>,
 }
 
 impl Offer<'_> {
@@ -94,11 +109,9 @@ impl Offer<'_> {
         (self.date, self.priority.2)
     }
 
-    /// Whether a reduction to this size leaves nothing of it, and so is a cancel (D11). While the book is down, the
-    /// open picks of a bid do not count, since its group may have reduced it alone (D18).
-    pub fn is_ended_by(&self, lots: u64, is_down: bool) -> bool {
-        let is_unsure = is_down && self.order.limit.side == Side::Buy;
-        lots <= if is_unsure { self.spent } else { self.picked } && lots < self.size
+    /// Whether a reduction to this size leaves nothing of it, and so is a cancel (D11). Open picks do not count.
+    pub fn is_ended_by(&self, lots: u64) -> bool {
+        lots <= self.spent && lots < self.size
     }
 
     pub fn free(&self) -> u64 {
@@ -148,6 +161,8 @@ impl<'a> Book<'a> {
             last_bid_at: 0,
             heard: 0,
             is_blind: false,
+            vetoed: None,
+            warnings: HashMap::new(),
         }
     }
 
@@ -206,6 +221,9 @@ impl<'a> Book<'a> {
 
     /// The lots that a new order would have, and those that it would count as picked (D12).
     fn size_of(&self, entry: &Entry, order: &Placing) -> (u64, u64) {
+        if self.vetoed == Some(order.party.order) {
+            return (0, 0);
+        }
         let Entry::Replace { old, counts_picks, most_picked, .. } = *entry else {
             return (order.limit.lots, order.counted);
         };
@@ -252,11 +270,13 @@ impl<'a> Book<'a> {
         });
         match *entry {
             Entry::Reduce { order, lots, .. }
-                if self
-                    .offer(order)
-                    .is_some_and(|it| !it.is_ended_by(lots, self.down.is_some())) =>
+                if self.offer(order).is_some_and(|it| !it.is_ended_by(lots)) =>
             {
                 self.offer_mut(order).into_iter().for_each(|it| it.size = it.size.min(lots));
+            }
+            Entry::Warning { owner, due, .. } => {
+                self.warnings.remove(&owner);
+                self.warnings.extend(due.map(|due| (owner, due)));
             }
             Entry::Replace { old, .. } if refusal == Some(false) => self.doubt(&[old]),
             _ => {
@@ -329,6 +349,7 @@ impl<'a> Book<'a> {
         };
         let old = self.offer(old).filter(|old| old.free() > 0 && old.picked <= most_picked)?;
         let may_be_placed = order.tif == Tif::PostOnly
+            && self.vetoed != Some(order.party.order)
             && self.down.is_none()
             && !self.has_expired(order)
             && !(counts_picks && order.limit.lots <= old.picked);
@@ -428,18 +449,32 @@ impl<'a> Book<'a> {
                     has_yielded,
                     is_barred,
                     is_from_outage,
+                    ahead_of: None,
+                    was_down: self.down.is_some(),
                 };
+                let date = entry.buyers_date().map(|date| date.min(entered.time));
+                for stop in self.waiters.values_mut().filter(|it| it.ticket.side == Side::Sell) {
+                    let is_due = stop.entry.due().is_some_and(|due| Some(due) <= date);
+                    stop.ahead_of = stop.ahead_of.or(is_due.then_some(entered.step));
+                }
                 self.waiters.insert(ticket, waiter);
             }
             Move::Bound { .. } => self.is_blind = true,
             Move::Unbound => self.is_blind = false,
             Move::FillEnded(fill) => self.end_fill(fill),
             Move::SweepEnded { ticket, has_settled } => self.end_sweep(ticket, has_settled),
-            Move::Down(reason) => self.down = Some(reason),
+            Move::Down(reason) => {
+                self.down = Some(reason);
+                self.waiters.values_mut().for_each(|it| it.was_down = true);
+            }
             Move::Up => self.down = None,
             Move::Waits { ticket, holds } => self.note_wait(ticket, holds),
             Move::Barred(ticket) => {
                 self.waiters.get_mut(&ticket).into_iter().for_each(|it| it.is_barred = true)
+            }
+            Move::Vetoed(ticket, _) => {
+                let edit = self.waiters.get(&ticket).and_then(|it| it.entry.placing());
+                self.vetoed = edit.map(|it| it.party.order);
             }
             Move::Heard(question) => self.heard = question,
             Move::Released(_) | Move::Swept { .. } | Move::Uncrosses => {}

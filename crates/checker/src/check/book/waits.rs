@@ -16,8 +16,10 @@ fn owner_of(view: &View, entry: &Entry) -> Option<Key> {
         Entry::Place { ref order, .. } | Entry::Replace { ref order, .. } => {
             Some(order.party.owner)
         }
-        Entry::End { order, .. } | Entry::Reduce { order, .. } => of(order),
-        Entry::Stop { owner, .. } => Some(owner),
+        Entry::End { order, .. } | Entry::Reduce { order, .. } | Entry::Veto { order, .. } => {
+            of(order)
+        }
+        Entry::Stop { owner, .. } | Entry::Warning { owner, .. } => Some(owner),
         Entry::Revoked { .. } | Entry::Displace { .. } | Entry::Restore { .. } => None,
         Entry::Sweep(ref sweep) => Some(sweep.party.owner),
     }
@@ -32,13 +34,18 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
         for waiter in book.waiters.values().chain(running) {
             let others =
                 book.waiters.values().chain(running).filter(|it| it.ticket != waiter.ticket);
-            // A scan that a commit has had no room for is made in the next.
-            let until = |other| match may_wait_for(book, waiter, other) {
-                true => book.now.at.height + 1,
-                false => own_turn(book, waiter).saturating_add(1),
+            let (height, is_last) = (book.now.at.height, matches!(happening, Happening::Pauses));
+            // A scan that a commit has had no room for is made in the next, and nothing joins the line meanwhile.
+            let is_stuck = is_last && height == own_turn(book, waiter);
+            let holds_up = |other| {
+                is_in_line(book, other) && (is_stuck || may_wait_for(book, waiter, other))
+                    || is_earlier_of_its_owner(book, waiter, other)
+                    || may_yield_to(book, waiter, other)
+                    || keeps_book_down(book, waiter, other)
             };
-            let known = held_up.entry((book.market, waiter.ticket)).or_default();
-            *known = others.map(until).fold(*known, u64::max);
+            if others.into_iter().any(holds_up) || is_warned(book, waiter) {
+                held_up.insert((book.market, waiter.ticket), height + 1);
+            }
             if let Some(since) = last_tie(book, waiter) {
                 // A sweep's time counts from its own arrival (C5).
                 let since =
@@ -93,7 +100,8 @@ fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
     let answered = view.steps.fence(entered.at, book.sender).map_or(u64::MAX, |it| it.known_by);
     let fence = answered.min(after(view.genesis.timings.fill_deadline_ms));
     let other_quote = if waiter.has_yielded { OTHER_QUOTE_MS } else { 0 };
-    let delay = view.genesis.cancel_delay(book.market).max(other_quote);
+    let delay = waiter.delayed_until(view.genesis.cancel_delay(book.market));
+    let delay = delay.saturating_sub(entered.time).max(other_quote);
     after(if waiter.entry.is_end() { delay } else { 0 }).max(if waiter.ticket.side == Side::Sell {
         fence
     } else {
@@ -102,47 +110,91 @@ fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
 }
 
 /// What an entry may read of the other side, even if it is post-only or has lost its old offer.
-fn reads<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Vec<Want<'a>> {
+pub(super) fn reads<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Vec<Want<'a>> {
     waiter.entry.placing().map_or_else(|| book.wants(waiter.entry), |it| vec![Want::of(it)])
 }
 
-/// One owner's entries may wait for each other. Any other two do so only if both may touch the offers of one side.
-fn may_wait_for<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>) -> bool {
-    let owner = owner_of(book.view, waiter.entry);
-    let (ours, theirs) = (reads(book, waiter), reads(book, other));
-    let crosses = |want: &&Want| book.within(**want).next().is_some();
-    let meets_other = |want: &Want| {
-        theirs.iter().any(|it| it.limit.side == want.limit.side)
-            || other.entry.is_end() && other.ticket.side != want.limit.side
-    };
-    // The order that it ends may have expired since.
-    let ended =
-        waiter.entry.target().and_then(|id| Some((id, book.view.acts.get(&id)?.resting()?.limit)));
-    // An order that meets an offer which a stop may end counts as touching all of that side.
-    let is_stop = |it: &Waiter| {
-        matches!(it.entry, Entry::Stop { .. }) && it.ticket.side == waiter.ticket.side
-    };
-    let is_ended_under = |want: &Want| {
-        ended.is_some_and(|(id, limit)| want.would_meet(id, limit))
-            || book.within(*want).any(|offer| Some(offer.owner()) == owner)
-            || want.limit.side != waiter.ticket.side && book.waiters.values().any(is_stop)
-    };
-    // A book stays down until an edit from its outage rests, and looks at nothing new meanwhile (D16).
-    let keeps_book_down = book.down.is_some()
+/// An order joins as it arrives, and an end when its fence and delay have passed.
+fn is_in_line(book: &Book, waiter: &Waiter) -> bool {
+    let (view, entered) = (book.view, waiter.entered);
+    let fence = view.steps.fence(entered.at, book.sender);
+    let is_fenced = waiter.ticket.side == Side::Sell
+        && fence.is_none_or(|it| book.heard < it.question)
+        && book.now.time < entered.time + view.genesis.timings.fill_deadline_ms;
+    let is_delayed = book.now.time < waiter.delayed_until(view.genesis.cancel_delay(book.market))
+        && !(waiter.ticket.side == Side::Buy && waiter.was_down);
+    !waiter.entry.is_end()
+        || waiter.has_turn
+        || waiter.ahead_of.is_some()
+        || !is_fenced && !is_delayed
+}
+
+pub(super) fn is_earlier_of_its_owner(book: &Book, waiter: &Waiter, other: &Waiter) -> bool {
+    other.entered.step < waiter.entered.step
+        && other.ticket.side == waiter.ticket.side
+        && waiter.entry.is_end()
+        && owner_of(book.view, waiter.entry) == owner_of(book.view, other.entry)
+}
+
+/// An order that has met its owner's offer waits for the ends on that side that had come when it joined the line (D8).
+fn may_yield_to(book: &Book, waiter: &Waiter, other: &Waiter) -> bool {
+    waiter.has_yielded
+        && other.entry.is_end()
+        && other.ticket.side != waiter.ticket.side
+        && other.entered.at.height <= own_turn(book, waiter).saturating_add(1)
+}
+
+/// A book stays down until an edit from its outage rests, and looks at nothing new meanwhile (D16).
+fn keeps_book_down<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>) -> bool {
+    book.down.is_some()
         && other.entry.is_end()
         && other.is_from_outage
         && other.entered.step < waiter.entered.step
-        && theirs.iter().any(|it| crosses(&it));
-    keeps_book_down
-        || owner == owner_of(book.view, other.entry)
-        || ours.iter().filter(|it| waiter.has_yielded || crosses(it)).any(meets_other)
-        || waiter.entry.is_end() && theirs.iter().any(is_ended_under)
+        && reads(book, other).into_iter().any(|want| book.within(want).next().is_some())
+}
+
+/// A sale waits for a fence's time to hear whether a bid's switch has fired (D13).
+fn is_warned<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> bool {
+    let bids = waiter.entry.placing().into_iter().flat_map(|it| book.within(Want::of(it)));
+    let mut dues = bids.filter_map(|bid| book.warnings.get(&bid.owner()));
+    dues.any(|due| {
+        waiter.entry.is_sale_from(*due)
+            && book.now.time < due + book.view.genesis.timings.fill_deadline_ms
+    })
+}
+
+/// An entry waits for another in the line only if that may be ahead of it, and both may touch the same offers.
+fn may_wait_for<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>) -> bool {
+    let is_ahead = other.entered.step < waiter.entered.step
+        || waiter.entry.is_end()
+            && other.entered.at.height <= own_turn(book, waiter).saturating_add(1)
+        || other.entry.due().is_some();
+    let crosses = |want: &Want| book.within(*want).next().is_some();
+    let [ours, theirs] =
+        [waiter, other].map(|it| Vec::from_iter(reads(book, it).into_iter().filter(crosses)));
+    let ends_under = |end: &Waiter, want: &Want| match *end.entry {
+        Entry::Stop { owner, .. } => book.within(*want).any(|offer| offer.owner() == owner),
+        ref entry => entry.target().and_then(|id| book.offer(id)).is_some_and(|it| want.meets(it)),
+    };
+    // An order that meets an offer which a stop may end counts as touching all of that side.
+    let is_blurred = |want: &Want| {
+        let mut stops = book.waiters.values().filter(|it| matches!(it.entry, Entry::Stop { .. }));
+        want.limit.side != waiter.ticket.side
+            && stops.any(|stop| is_in_line(book, stop) && ends_under(stop, want))
+    };
+    let meets_other = |want: &Want| {
+        theirs.iter().any(|it| it.limit.side == want.limit.side) || ends_under(other, want)
+    };
+    is_ahead
+        && (ours.iter().any(meets_other)
+            || waiter.entry.is_end()
+                && theirs.iter().any(|want| ends_under(waiter, want) || is_blurred(want)))
 }
 
 /// When a sweep last picked something that it wants, or the order that it changes.
 fn last_tie<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> Option<u64> {
     let wants = reads(book, waiter);
-    let changed = waiter.entry.target().filter(|_| !matches!(waiter.entry, Entry::End { .. }));
+    let changed = waiter.entry.target().filter(|_| matches!(waiter.entry, Entry::Replace { .. }));
     let concerns = |id| {
         Some(id) == changed
             || book.offer(id).is_some_and(|it| wants.iter().any(|want| want.meets(it)))

@@ -9,6 +9,23 @@ impl Net {
         self.groups.iter_mut().for_each(|group| group.is_of_format_5 = true);
     }
 
+    /// Goes on from what each group of an earlier format had written and exported by `now`.
+    pub fn resume(&mut self, now: Millis, groups: Vec<(Vec<StoredCommit>, Vec<Bytes>)>) {
+        self.now = now;
+        for (id, (history, rows)) in self.genesis.clone().groups().zip(groups) {
+            for commit in &history {
+                self.groups[id.index()].height += 1;
+                self.observe(
+                    id,
+                    commit.records.iter().map(|it| codec::decode(it).unwrap()).collect(),
+                );
+            }
+            let group = &mut self.groups[id.index()];
+            group.exchange = Exchange::restore(&group.origin, &rows).expect("rows can be imported");
+            (group.history, group.upgraded_at) = (history, Some(group.height));
+        }
+    }
+
     /// Has the members in `seats` stage an upgrade for `time`.
     pub fn stage(&mut self, group: GroupId, seats: &[u8], time: Option<Millis>) {
         for seat in seats {

@@ -365,8 +365,8 @@ fn a_later_edit_of_a_batch_gets_the_funds_that_the_first_was_promised_and_did_no
 }
 
 #[test]
-fn a_bid_is_reduced_while_its_keeper_is_away_and_ends_only_if_that_had_picked_all_that_is_left() {
-    for (lots, picked, left) in [(10, 0, 10), (10, 10, 10), (4, 0, 4), (4, 3, 4), (4, 6, 0)] {
+fn a_bid_is_reduced_while_its_keeper_is_away_and_stays_whatever_that_had_picked() {
+    for (lots, picked, left) in [(10, 0, 10), (10, 10, 10), (4, 0, 4), (4, 3, 4), (4, 6, 4)] {
         let mut s = delaying((2, 2), FENCED);
         let order = s.rest(0, buy(100, 10));
         s.deaf.insert(QUOTE);
@@ -382,15 +382,16 @@ fn a_bid_is_reduced_while_its_keeper_is_away_and_ends_only_if_that_had_picked_al
 }
 
 #[test]
-fn an_edit_that_was_entered_before_a_halt_rests() {
+fn an_edit_that_waits_at_a_halt_ends_its_old_offer_and_places_nothing() {
     for side in SIDES {
         let mut s = delaying((2, 2), DELAY);
         let old = s.rest(0, quote(side, 0, 10));
         let new = edit(&mut s, old, (quote(side, 1, 10), Gtc), None);
         s.run_for(10);
         s.decide(&[BASE], MarketId(0), MarketChange::Halt);
-        assert_eq!(told(&mut s, new), (0, 10, None));
+        assert_eq!(told(&mut s, new), (0, 0, Some(Reason::MarketHalted)));
         s.finish();
+        assert_eq!(s.holds(0, old.group), (0, 0));
     }
 }
 

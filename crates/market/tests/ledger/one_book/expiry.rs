@@ -158,3 +158,24 @@ fn no_sweep_dates_a_trade_after_its_ask_has_expired() {
     assert!(s.outcome(sweep).is_err());
     s.finish();
 }
+
+#[test]
+fn an_edit_that_has_expired_on_its_way_back_is_in_no_read() {
+    let mut s = Script::delaying((2, 2), 200);
+    let (old, expiry) = (s.rest(0, buy(90, 1)), s.now + 300);
+    // This one has left the depth by then, and expires later.
+    expiring(&mut s, buy(80, 1), expiry + 1);
+    s.order(
+        0,
+        Order { replaces: Some(old), expires_at: Some(expiry), ..Order::new(buy(100, 1), Gtc) },
+    );
+    s.run_for(150);
+    s.paused.insert(QUOTE);
+    s.run_until(expiry + 10);
+    let read = s.ask(QUOTE, Query::Book { market: MarketId(0), after: None, levels: 9 });
+    s.run_for(10);
+    s.paused.clear();
+    let book = s.answer(read).reading().unwrap().reading.clone();
+    assert!(matches!(&book, Reading::Book { levels, .. } if levels.is_empty()), "{book:?}");
+    s.finish();
+}

@@ -11,6 +11,7 @@ mod false_sender;
 mod instant;
 mod interplay;
 mod keeping;
+mod lapses;
 mod line;
 mod own_offers;
 mod races;

@@ -25,7 +25,7 @@ fn judge(kind: Kind, seed: u64) -> Option<bool> {
     Some(calls.iter().any(|call| call.is_dropped))
 }
 
-/// The judge takes the word of an edit that says `contended`, so those must be few.
+/// An edit that says `contended` needs a rival, and must have been about to take. Even so those must be few.
 fn assert_explained(kind: Kind) {
     let verdicts = Mutex::new(Vec::new());
     for_each_seed("0..1000", |seed| {
@@ -48,6 +48,11 @@ fn races_trade_as_in_an_instant_exchange() {
 #[test]
 fn failing_sweeps_and_short_lives_change_no_trade() {
     assert_explained(Kind::Noisy);
+}
+
+#[test]
+fn switches_and_quotes_trade_as_in_an_instant_exchange() {
+    assert_explained(Kind::Switching);
 }
 
 #[test]
