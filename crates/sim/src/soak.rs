@@ -49,15 +49,21 @@ pub fn soak(away: Away, minutes: u64, mut sample: impl FnMut(Footprint)) -> Resu
         for second in 0..60 {
             trade(&mut world, &mut rng, away, (minute - 1) * MINUTE + second * SECOND);
         }
-        remembering_signatures(|| world.run_until(minute * MINUTE))?;
+        // A disk shrinks at each checkpoint, so one look a minute would miss its peaks by chance.
+        let disk_bytes = remembering_signatures(|| {
+            (1..=60).try_fold(0, |peak, second| {
+                world.run_until((minute - 1) * MINUTE + second * SECOND)?;
+                let sizes = world.processes.iter().map(|process| process.disk.working_bytes());
+                Result::<usize>::Ok(sizes.fold(peak, usize::max))
+            })
+        })?;
         world.forget_answers();
         for disk in world.processes.iter_mut().map(|process| &mut process.disk) {
             disk.trim_history(RETAINED);
             // These disks are in the heap that is measured, and a chronicle grows by design (K11).
             disk.chronicle = disk.chronicle.split_off(&disk.trimmed_below);
         }
-        let disk_bytes = world.processes.iter().map(|process| process.disk.working_bytes()).max();
-        sample(Footprint { minute, disk_bytes: disk_bytes.unwrap_or(0) });
+        sample(Footprint { minute, disk_bytes });
     }
     check::settle(&mut world)
 }
