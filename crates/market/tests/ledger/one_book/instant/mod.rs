@@ -75,6 +75,15 @@ fn known_issue_sweeps_that_fill_trade_as_foks_would() {
     assert_explained(Kind::Sweeping);
 }
 
+/// A bid that was escrowed just before its switch's time picks asks from after that. Its group refuses
+/// those picks, and other buyers pass the asks meanwhile (D13).
+#[test]
+fn known_issue_a_bid_that_its_switch_overtakes_hides_later_asks() {
+    for seed in [2955, 3650, 3751, 7030] {
+        assert_eq!(judge(Kind::Switching, seed), None, "race {seed} is explained");
+    }
+}
+
 /// A judge that explained anything would show nothing.
 #[test]
 fn few_races_are_explained_once_a_lot_is_taken_from_their_trades() {
