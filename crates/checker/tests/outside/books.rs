@@ -128,13 +128,18 @@ fn a_pick_that_fails_or_a_market_that_goes_down_with_no_fault_is_caught() {
 }
 
 /// An edit of bid 40 waits, and would take ask 10.
-fn editing(meanwhile: impl Fn(&mut Story)) -> Story {
+fn waiting_edit() -> (Story, Ticket) {
     let mut story = three_asks(50);
     story.run(placing(40, Buy, 2, 90, Gtc), &[]);
     let order = placing(41, Buy, 2, 100, Gtc);
     let ticket =
         story.enter(Buy, Entry::Replace { old: id(40), order, counts_picks: true, most_picked: 2 });
     story.make(Move::Waits { ticket, holds: true });
+    (story, ticket)
+}
+
+fn editing(meanwhile: impl Fn(&mut Story)) -> Story {
+    let (mut story, _) = waiting_edit();
     meanwhile(&mut story);
     story
 }
@@ -229,14 +234,12 @@ fn a_wait_for_an_entry_that_is_behind_or_beside_it_is_caught() {
 #[test]
 fn an_edit_that_is_kept_from_taking_with_no_order_for_its_old_offer_is_caught() {
     let beside_a_sale = |price| {
-        let story = editing(|story| {
-            let ticket = Ticket { side: Buy, number: 2 };
-            story.enter(Sell, place(placing(50, Sell, 1, price, Ioc)));
-            story.after(50);
-            [Move::Waits { ticket, holds: false }, Move::Barred(ticket), Move::Released(ticket)]
-                .into_iter()
-                .for_each(|made| story.make(made));
-        });
+        let (mut story, ticket) = waiting_edit();
+        story.enter(Sell, place(placing(50, Sell, 1, price, Ioc)));
+        story.after(50);
+        [Move::Waits { ticket, holds: false }, Move::Barred(ticket), Move::Released(ticket)]
+            .into_iter()
+            .for_each(|made| story.make(made));
         story.verdict("contended is true")
     };
     assert_eq!(beside_a_sale(90), "");
