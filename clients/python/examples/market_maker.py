@@ -7,16 +7,21 @@ import json
 import os
 import signal
 import sys
+from collections import defaultdict
 from decimal import Decimal
 from pathlib import Path
 
 from harbourline import (
     Client,
     HarbourlineError,
+    HistoryEnds,
     Key,
     Network,
     Order,
+    OrderForgotten,
+    OrderNotFound,
     OrderRequest,
+    OutcomeUnknown,
     Trade,
     Unavailable,
 )
@@ -33,6 +38,8 @@ class Maker:
         self.position = Decimal(0)
         self.cursor: int | str = 0
         self.traded = asyncio.Event()
+        # The id of each side's last quote, and how much of each order is in the position.
+        self.last, self.counted = dict[str, str](), defaultdict[str, Decimal](Decimal)
 
     def save(self) -> None:
         """The position and its cursor are replaced together."""
@@ -42,6 +49,7 @@ class Maker:
 
     def count(self, trade: Trade) -> None:
         self.position += trade.amount if trade.side == "buy" else -trade.amount
+        self.counted[trade.order] += trade.amount
         self.cursor = trade.cursor or self.cursor
         self.save()
         print(f"{trade.side} {trade.amount} at {trade.price}; position {self.position}")
@@ -82,21 +90,35 @@ class Maker:
             quotes.append(OrderRequest(symbol, "sell", size, ask, "PO"))
         return quotes
 
+    async def is_clear(self, side: str) -> bool:
+        """Whether that side's last quote has ended, and all that it traded is in the position."""
+        if id := self.last.get(side):
+            with contextlib.suppress(OrderNotFound, OrderForgotten, HistoryEnds):
+                order = await self.client.fetch_order(id)
+                if order.status == "open" or order.filled > self.counted[id]:
+                    return False
+            del self.last[side]
+            self.counted.pop(id, None)
+        return True
+
     async def requote(self) -> None:
-        """Starts from the certified open orders, so an unknown outcome needs no special case."""
+        """A quote can be taken until it has ended, so only then is its successor worked out."""
         armed = Instant.now()
         await self.client.cancel_all_orders_after(SWITCH_MS, self.assets)
         resting = await self.client.fetch_open_orders(self.market.symbol)
-        missing, stale = {(q.side, q.price, q.amount): q for q in self.quotes()}, []
-        for order in resting:
-            if not missing.pop((order.side, order.price, order.remaining), None):
-                stale.append(order.id)
-        await self.client.cancel_orders(stale)
+        wanted = {(it.side, it.price, it.amount) for it in self.quotes()}
+        kept = [it for it in resting if (it.side, it.price, it.remaining) in wanted]
+        await self.client.cancel_orders([it.id for it in resting if it not in kept])
+        sides = {"buy", "sell"} - {it.side for it in kept}
+        clear = [side for side in sides if await self.is_clear(side)]
         # A switch that fires ends every order that was signed before, and no later one.
         if not armed.is_within(SWITCH_MS // 2):
             print("too slow to quote before the switch might fire")
             return
-        for result in await self.client.create_orders(list(missing.values())):
+        quotes = [it for it in self.quotes() if it.side in clear]
+        for quote, result in zip(quotes, await self.client.create_orders(quotes), strict=True):
+            if isinstance(result, Order | OutcomeUnknown):
+                self.last[quote.side] = result.id
             if isinstance(result, Order):
                 print(f"quoting {result.side} {result.amount} at {result.price}")
             else:

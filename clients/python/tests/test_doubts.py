@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Dev, NewTrader, Shown, ccxt_config, known, run, secret
+from conftest import Dev, NewTrader, ccxt_config, run, secret
 
 import harbourline as hl
 import harbourline.ccxt.pro
@@ -106,8 +106,7 @@ async def test_an_edit_that_it_keeps_out_counts_it_once_it_settles(
     assert (read.filled, read.remaining, read.in_doubt) == (D("0.4"), D("0.6"), ())
 
 
-@known("a file with no request in it passes for an older release's")
-async def test_known_issue_a_statement_does_not_verify_without_it(
+async def test_a_statement_does_not_verify_without_it(
     dev: Dev, trader: NewTrader, tmp_path: Path
 ) -> None:
     maker, taker, file = await trader(), await trader(), tmp_path / "statement.csv"
@@ -122,23 +121,27 @@ async def test_known_issue_a_statement_does_not_verify_without_it(
     text, cuts = re.subn("leaves out fills in doubt:[^,]*; otherwise ", "", file.read_text())
     assert cuts == 1
     file.write_text(text)
-    with pytest.raises(subprocess.CalledProcessError):  # noqa: PT012
+    with pytest.raises(subprocess.CalledProcessError):
         run("verify", file, "--genesis", dev.genesis)
-        raise Shown
 
 
-@known("it goes by the doubts of the whole account")
-async def test_known_issue_it_bars_no_read_of_another_orders_trades(
+async def test_it_bars_no_read_of_another_orders_trades(
     dev: Dev, trader: NewTrader
 ) -> None:
     maker, taker = await trader(), await trader()
     await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     other = await maker.create_order(MARKET, "limit", "sell", "0.5", 5000)
-    async with in_doubt(dev, maker, taker) as (fill,):
-        try:
-            trades = [it async for it in maker.fetch_order_trades(other)]
-        except hl.Unavailable as error:
-            trades, said = None, str(error)
-    if trades is None and fill in said:
-        raise Shown(said)
-    assert trades == []
+    async with in_doubt(dev, maker, taker):
+        assert [it async for it in maker.fetch_order_trades(other)] == []
+
+
+async def test_a_cancel_finds_its_groups_brokers_among_many_that_are_cut_off(
+    dev: Dev, trader: NewTrader
+) -> None:
+    maker = await trader([*dev.urls[4:], *dev.urls[4:10], *dev.urls[:2]])
+    ask = await maker.create_order(MARKET, "limit", "sell", 1, 90_000)
+    inject(dev, BTC, filter={"deaf_to": OTHERS, "mute_to": OTHERS})
+    try:
+        assert (await maker.cancel_order(ask.id)).id == ask.id
+    finally:
+        inject(dev, BTC, filter={})

@@ -1,13 +1,15 @@
 """The guide's bot is stopped, restarted and cut off."""
 
 import asyncio
+import json
 import sys
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 
 from conftest import Dev, NewTrader, Shown, known, secret
-from liar import Liar
+from liar import Call, Liar
 
 import harbourline as hl
 
@@ -29,12 +31,12 @@ class Bot:
 
 @asynccontextmanager
 async def bot_of(
-    owner: hl.Client, dev: Dev, folder: Path, market: str = MARKET, url: str | None = None
+    owner: hl.Client, dev: Dev, folder: Path, market: str = MARKET, url: str | None = None, most: str = "0.01"
 ) -> AsyncIterator[Bot]:
     (key := folder / "bot.key").touch(0o600)
     key.write_text(secret(owner))
     words = ["--genesis", dev.genesis, "--key", key, "--brokers", url or dev.urls[0]]
-    words += ["--market", market, "--price", "60000", "--size", "0.01", "--max-position", "0.01"]
+    words += ["--market", market, "--price", "60000", "--size", "0.01", "--max-position", most]
     process = await asyncio.create_subprocess_exec(
         sys.executable, "-u", EXAMPLE, *map(str, words), stdout=asyncio.subprocess.PIPE
     )
@@ -87,6 +89,30 @@ async def test_a_bot_goes_on_when_its_stream_of_trades_fails(
         await bot.line_with("quoting sell")
         await taker.create_order(MARKET, "limit", "buy", "0.01", 61_000, time_in_force="FOK")
         await bot.line_with("position -0.010")
+
+
+async def test_a_bot_counts_what_is_taken_while_it_cancels(
+    dev: Dev, trader: NewTrader, tmp_path: Path, liar: Liar
+) -> None:
+    owner, taker = await trader(), await trader()
+    sell = partial(taker.create_order, MARKET, "limit", "sell", price=50_000, time_in_force="IOC")
+    async with bot_of(owner, dev, tmp_path, url=liar.url, most="0.015") as bot:
+        cancelling, taken = asyncio.Event(), asyncio.Event()
+
+        async def hold_cancels(call: Call) -> None:
+            if '"Cancel"' in json.dumps(call.message):
+                cancelling.set()
+                await taken.wait()
+            await call.relay()
+
+        liar.instead["request"] = hold_cancels
+        await sell(amount="0.002")
+        await asyncio.wait_for(cancelling.wait(), 60)
+        await sell(amount="0.007")
+        await bot.line_with("position 0.009")
+        taken.set()
+        # A bid would be told of first.
+        assert "quoting sell" in await bot.line_with("quoting")
 
 
 @known("both renew the account's switch")

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 from conftest import Dev, NewTrader
-from liar import Call, Liar
+from liar import Call, Liar, silence
 
 import harbourline as hl
 
@@ -94,3 +94,14 @@ async def test_known_issue_a_cancel_with_no_market_does_not_name_a_silent_third_
         await client.cancel_order_by_client_id("ask")
         liar.heal()
         assert gold.id not in [it.id for it in await client.fetch_open_orders()]
+
+
+async def test_a_market_order_whose_book_stalls_holds_up_no_other_market(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=60)
+    await client.create_order("GOLD/EUR", "limit", "buy", 1, 10)
+    liar.instead["Book"] = silence
+    orders = [hl.OrderRequest(MARKET, "buy", 1), hl.OrderRequest("GOLD/EUR", "buy", 1, 10)]
+    told = await asyncio.wait_for(client.create_orders(orders), 30)
+    assert [type(it) for it in told] == [hl.Unavailable, hl.Order]

@@ -78,7 +78,9 @@ class Desk:
         offering = self.bot.create_order(MARKET, "limit", "sell", 0.1, 1000, NAMED)
         self.call = asyncio.ensure_future(offering)
         await (self.call if state == "resting" else self.reached.wait())
-        under_way = await self.client._reads.fetchTryUnderWay({"clientId": "ask"})
+        under_way = await self.client._reads.fetchTryUnderWay(
+            {"clientId": "ask", "market": MARKET, "isEdit": False}
+        )
         self.id = self.call.result()["id"] if state == "resting" else under_way or ""
         if state in ("given up", "of an earlier run"):
             self.call.cancel()

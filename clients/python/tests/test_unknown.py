@@ -35,16 +35,17 @@ async def test_a_retry_that_is_not_sent_does_not_advise_signing_anew(
     trader: NewTrader, liar: Liar
 ) -> None:
     client = await trader([liar.url], timeout=2)
-    await client.create_order(MARKET, "limit", "buy", 1, 10)
+    maker = await trader()
+    await maker.create_order(MARKET, "limit", "sell", 1, 10)
+    await client.fetch_balance()
     liar.hold_requests()
-    with pytest.raises(hl.OutcomeUnknown) as placing:
-        await client.create_order(MARKET, "limit", "buy", 1, 20)
-    liar.instead["Fate"] = liar.instead["request"] = silence
-    with pytest.raises(hl.OutcomeUnknown):
-        await client.create_order(MARKET, "limit", "buy", 1, 30, client_id="edit")
-    del liar.instead["Fate"]
+    buy = partial(client.create_order, MARKET, "market", "buy", 1, client_id="buy")
+    with pytest.raises(hl.OutcomeUnknown) as first:
+        await buy()
+    liar.instead["Book"] = silence
     with pytest.raises(hl.OutcomeUnknown, match="may have run") as retry:
-        await client.edit_order(placing.value.id, MARKET, "limit", "buy", 1, 30, client_id="edit")
+        await buy()
+    assert retry.value.id == first.value.id
     assert "try again" not in str(retry.value)
 
 
@@ -60,12 +61,14 @@ async def test_a_reduction_is_not_called_a_cancel_while_reads_are_slow(
         )
 
 
-async def lose_a_transfer(client: hl.Client, liar: Liar, payee: str) -> str:
-    """Gives its id once it can no longer run. Its client id is "pay"."""
+async def lose_a_transfer(
+    client: hl.Client, liar: Liar, payee: str, name: str | None = "pay"
+) -> str:
+    """Gives its id once it can no longer run."""
     await client.fetch_balance()
     liar.hold_requests()
     with pytest.raises(hl.OutcomeUnknown) as lost:
-        await client.transfer("EUR", 1, payee, client_id="pay")
+        await client.transfer("EUR", 1, payee, client_id=name)
     async with asyncio.timeout(120):
         while (await client.fetch_fate(lost.value.id)).state == "not_yet":  # noqa: ASYNC110
             await asyncio.sleep(0.5)
@@ -73,14 +76,16 @@ async def lose_a_transfer(client: hl.Client, liar: Liar, payee: str) -> str:
     return lost.value.id
 
 
-@pytest.mark.xfail(strict=True, raises=hl.NeverRan)
-async def test_known_issue_another_program_is_told_that_a_lost_repeat_never_ran(
+async def test_another_program_is_not_told_that_a_lost_repeat_never_ran(
     dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
     client, payee = await trader([liar.url], timeout=3), hl.Key.generate().public
     async with hl.Client(dev.network, dev.urls, client._key) as other:
-        paid = await other.transfer("EUR", 1, payee, client_id="pay")
-        assert await other.resolve(await lose_a_transfer(client, liar, payee)) == paid
+        await other.transfer("EUR", 1, payee, client_id="pay")
+        with pytest.raises(hl.RetryTooOld, match="repeat it under that id"):
+            await other.resolve(await lose_a_transfer(client, liar, payee))
+        with pytest.raises(hl.NeverRan):
+            await other.resolve(await lose_a_transfer(client, liar, payee, None))
 
 
 @pytest.mark.parametrize("is_repeat", [True, False])

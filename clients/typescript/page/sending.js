@@ -89,11 +89,7 @@ async function onceInBook(client, answer) {
  * @type {(client: Client, entry: Entry) => Promise<Outcome>}
  */
 async function lookUp(client, entry) {
-  // Of a try that never ran, the client asks the group who has its client id, with an action that changes nothing.
-  const clientId = entry.key.slice(ownerOf(client).length);
-  signable.set(clientId, entry);
-  const results = await Promise.allSettled(entry.ids.map((id) => client.resolve({ id, account: client.account ?? undefined })));
-  signable.delete(clientId);
+  const results = await Promise.allSettled(entry.ids.map((id) => client.resolve({ id, account: client.account ?? undefined, byItself: true })));
   const answer = /** @type {Placed | Transferred | undefined} */ (results.find((it) => it.status === "fulfilled")?.value);
   if (answer) {
     const told = describe(answer);

@@ -2,17 +2,18 @@
 //! Only a cancel may go ahead of a step that has to wait.
 
 use crate::answers::{Answer, Outcome};
-use crate::context::{Context, parse, parse_some};
+use crate::context::{Context, parse};
 use crate::edits::{OrderEdit, Reduction};
 use crate::failure::{Code, Failure, Result};
 use crate::names::ByClientId;
 use crate::placing::NewOrder;
+use crate::repeats::{Named, unless_under_way};
 use crate::shapes::{ById, Side};
 use crate::trading::{Payment, Signable, Take, cancel};
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared, join_all};
+use futures_util::future::{BoxFuture, Shared, join_all, ready};
 use harbourline_client::{Options, Sent, rt};
-use harbourline_types::{Action, ActionId, GroupId};
+use harbourline_types::{ActionId, ClientId, GroupId};
 use std::time::Duration;
 use tokio::sync::oneshot;
 
@@ -42,14 +43,18 @@ given! {
 }
 
 impl Step {
-    fn client_id(&self) -> &Option<String> {
+    fn named(&self) -> Option<&dyn Named> {
         match self {
-            Step::CreateOrder(it) => &it.client_id,
-            Step::EditOrder(OrderEdit { client_id, .. })
-            | Step::Take(Take { client_id, .. })
-            | Step::Transfer(Payment { client_id, .. }) => client_id,
-            _ => &None,
+            Step::CreateOrder(it) => Some(&**it),
+            Step::EditOrder(it) => Some(it),
+            Step::Take(it) => Some(it),
+            Step::Transfer(it) => Some(it),
+            _ => None,
         }
+    }
+
+    fn client_id(&self) -> Option<&String> {
+        self.named()?.client_id().as_ref()
     }
 
     async fn action(&self, cx: &Context) -> Result<Signable> {
@@ -126,12 +131,32 @@ fn positions<T>(all: &[T], is_wanted: impl Fn(&T) -> bool) -> Vec<usize> {
     (0..all.len()).filter(|at| is_wanted(&all[*at])).collect()
 }
 
+/// Fails each market order that still waits for its book, if a later step of its group is ready and has
+/// no part in that market. That step may neither pass it, nor wait for another group.
+fn drop_unpriced(cx: &Context, entries: &mut [Entry]) {
+    for at in 0..entries.len() {
+        let (entry, later) = (&entries[at], &entries[at + 1..]);
+        let Step::CreateOrder(order) = entry.step else { continue };
+        let market = cx.genesis.find_market(&order.market).ok().map(|it| it.0);
+        let is_held_up = |it: &Entry| {
+            it.step.group(cx) == entry.step.group(cx)
+                && matches!(it.action.peek(), Some(Ok((action, _)))
+                    if !action.is_protective() && action.limits().all(|it| Some(it.market) != market))
+        };
+        if order.price.is_none() && entry.action.peek().is_none() && later.iter().any(is_held_up) {
+            let why = "its book could not be read within a second, and later actions waited for it";
+            entries[at].action = ready(Err(Code::Unavailable.because(why))).boxed().shared();
+            _ = entries[at].action.clone().now_or_never();
+        }
+    }
+}
+
 /// A group's first part goes at once. It has the steps before any that must wait, and the ready cancels.
 fn divide<'a>(cx: &Context, entries: Vec<Entry<'a>>, is_whole: bool) -> Vec<Part<'a>> {
     let mut parts = Vec::<Part>::new();
     for entry in entries {
         if let Step::CancelOrderByClientId(named) = entry.step {
-            let has_id = |it: &Entry| it.step.client_id().as_ref() == Some(&named.client_id);
+            let has_id = |it: &Entry| it.step.client_id() == Some(&named.client_id);
             let after = positions(&parts, |it| it.entries.iter().any(has_id));
             parts.push(Part { group: None, after, entries: vec![entry] });
             continue;
@@ -160,9 +185,11 @@ fn divide<'a>(cx: &Context, entries: Vec<Entry<'a>>, is_whole: bool) -> Vec<Part
 
 pub async fn batch(cx: &Context, Batch { actions: steps }: Batch) -> Result<Vec<Outcome>> {
     let cancels_by_name = steps.iter().any(|it| matches!(it, Step::CancelOrderByClientId(_)));
-    let cx = &if cancels_by_name { cx.in_own_turn().await? } else { cx.in_turn(&None).await? };
+    let cx = &if cancels_by_name { cx.in_own_turn().await? } else { cx.in_turn().await? };
     cx.trader()?;
-    steps.iter().try_for_each(|step| cx.note_name(step.client_id()))?;
+    for client_id in steps.iter().filter_map(Step::client_id) {
+        parse::<ClientId>(client_id)?;
+    }
     let mut entries = Vec::new();
     for (position, step) in steps.iter().enumerate() {
         entries.push(Entry { position, step, action: step.action(cx).boxed().shared() });
@@ -173,6 +200,7 @@ pub async fn batch(cx: &Context, Batch { actions: steps }: Batch) -> Result<Vec<
             return Err(failure.clone());
         }
     }
+    drop_unpriced(cx, &mut entries);
     let (mut ends, mut runs) = (Vec::<Shared<oneshot::Receiver<()>>>::new(), Vec::new());
     for part in divide(cx, entries, is_together && !cancels_by_name) {
         let earlier = join_all(Vec::from_iter(part.after.iter().map(|at| ends[*at].clone())));
@@ -211,9 +239,9 @@ async fn send(cx: &Context, lane: Vec<Entry<'_>>) -> Vec<(usize, Outcome)> {
     let mut sent = sent.map(Vec::into_iter);
     let mut outcomes = Vec::new();
     for (entry, prepared) in lane.iter().zip(prepared) {
-        let sent = prepared.and_then(|(action, _)| {
+        let sent = prepared.and_then(|signed| {
             let next = sent.as_mut().map_err(|failure| failure.clone())?.next();
-            Ok((next.ok_or(harbourline_client::Error::Closed)??, action))
+            Ok((next.ok_or(harbourline_client::Error::Closed)??, signed))
         });
         let position = entry.position;
         outcomes.push(outcome(cx, entry.step, sent).map(move |it| (position, it)));
@@ -221,19 +249,18 @@ async fn send(cx: &Context, lane: Vec<Entry<'_>>) -> Vec<(usize, Outcome)> {
     join_all(outcomes).await
 }
 
-async fn outcome(cx: &Context, step: &Step, sent: Result<(Sent, Action), Failure>) -> Outcome {
-    let (sent, signed) = match sent {
-        Ok(sent) => sent,
-        Err(mut failure) => {
-            if let Ok(Some(client_id)) = parse_some(step.client_id()) {
-                cx.weigh_unsent(client_id, &mut failure).await;
-            }
-            return Outcome::Error(failure);
+async fn outcome(cx: &Context, step: &Step, sent: Result<(Sent, Signable)>) -> Outcome {
+    let (sent, signed, trader) = match (sent, cx.trader(), step.named()) {
+        (Ok((sent, signed)), Ok(trader), _) => (sent, signed, trader),
+        (Err(failure), _, Some(call)) => {
+            return Outcome::Error(unless_under_way(cx, call, failure).await);
         }
+        (Err(failure), ..) | (_, Err(failure), _) => return Outcome::Error(failure),
     };
     let (id, result) = (sent.id, sent.answer().await);
+    let result = Box::pin(cx.client.follow_up(trader, signed.clone(), result)).await;
     let shown = match step {
-        Step::CreateOrder(new) => new.finish(cx, &signed, result).await,
+        Step::CreateOrder(new) => new.finish(cx, &signed.0, result).await,
         _ => cx.show(result).await,
     };
     shown.map(Outcome::Answer).unwrap_or_else(|mut failure| {

@@ -4,8 +4,8 @@ use crate::failure::{Code, Failure, Result, bad};
 use crate::units::Units;
 use harbourline_client::{Client, Error, Options, PerGroup, Reply, SavedCertificate, Trader, rt};
 use harbourline_types::{
-    Account, ActionId, ClientId, Fetch, Genesis, GroupId, Height, MarketId, MarketState, Millis,
-    Order, Reason, Select, Side,
+    Account, ActionId, Fetch, Genesis, GroupId, Height, MarketId, MarketState, Millis, Order,
+    Reason, Select, Side,
 };
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -152,8 +152,6 @@ pub struct Context {
     signed: Arc<Mutex<Vec<(ActionId, bool)>>>,
     /// Those that only asked something, or whose refusal the call has gone past.
     asked: Arc<Mutex<Vec<ActionId>>>,
-    /// The client ids of its actions.
-    named: Arc<Mutex<Vec<ClientId>>>,
     pub manner: Manner,
 }
 
@@ -207,13 +205,11 @@ impl Context {
             lock(&noted).push((id, false));
             account.into_iter().for_each(|owner| session.note_owner(id, owner));
         });
-        let (asked, named) = Default::default();
-        Context { client, shared, trader, account, signed, asked, named, manner }
+        Context { client, shared, trader, account, signed, asked: Arc::default(), manner }
     }
 
     /// For an order, whose place among stops is that of its call, whatever it then waits for (O8).
-    pub async fn in_turn(&self, client_id: &Option<String>) -> Result<Context> {
-        self.note_name(client_id)?;
+    pub async fn in_turn(&self) -> Result<Context> {
         if self.manner.has_turn {
             return Ok(self.clone());
         }
@@ -229,11 +225,6 @@ impl Context {
         }
         let manner = Manner { has_turn: true, ..self.manner.clone() };
         Ok(Context { client: self.client.at_own_turn().await?, manner, ..self.clone() })
-    }
-
-    pub fn note_name(&self, client_id: &Option<String>) -> Result<()> {
-        lock(&self.named).extend(parse_some::<ClientId>(client_id)?);
-        Ok(())
     }
 
     /// A client for actions that only ask, and so say nothing of what the call has done.
@@ -317,27 +308,13 @@ impl Context {
     }
 
     /// Once something has been signed, a failure that does not tell its outcome leaves that open.
-    pub async fn weigh(&self, failure: &mut Failure) {
-        let named = lock(&self.named).clone();
-        for client_id in named {
-            self.weigh_unsent(client_id, failure).await;
-        }
+    pub fn weigh(&self, failure: &mut Failure) {
         let last = lock(&self.signed).last().map(|it| it.0);
         if let Some(last) = last {
             self.weigh_for(last, failure);
         }
         if failure.might_run {
             lock(&self.signed).iter_mut().for_each(|it| it.1 |= !is_final(failure));
-        }
-    }
-
-    /// That a try was not sent says nothing of an earlier one.
-    pub async fn weigh_unsent(&self, client_id: ClientId, failure: &mut Failure) {
-        if matches!(failure.code, Code::Unavailable | Code::NotSent)
-            && let Some(trader) = &self.trader
-            && let Some(earlier) = self.client.try_under_way(trader, client_id).await
-        {
-            *failure = failure.leaving_open(earlier, "has this client id and ");
         }
     }
 

@@ -5,9 +5,10 @@ use crate::context::{Context, parse_some};
 use crate::failure::{Code, Result, bad};
 use crate::names::{self, OfOrder};
 use crate::placing::{Fee, TimeInForce, fee_of};
+use crate::repeats::as_repeat;
 use crate::shapes::Side;
 use crate::trading::Signable;
-use harbourline_client::{Edit, Error, Options, SubmitError};
+use harbourline_client::{Edit, Error, Options};
 use harbourline_types::{
     self as types, Action, ActionId, ClientId, Limit, Lots, Millis, Order, Reason,
 };
@@ -32,7 +33,7 @@ given! {
         /// Makes the edit safe to repeat.
         pub client_id: Option<String>,
         pub first_tried: Option<Millis>,
-        /// The old order's client id, which then means the new one. In a group of format 6 it does not.
+        /// The old order's client id, which then means the new one.
         pub inherits: Option<String>,
         pub quote: Option<bool>,
     }
@@ -175,14 +176,18 @@ async fn kept_size(
     }
 }
 
-pub async fn edit_order(cx: &Context, mut edit: OrderEdit) -> Result<Placed> {
-    let (cx, mut tries) = (&cx.in_turn(&edit.client_id).await?, 0);
+pub async fn edit_order(cx: &Context, edit: OrderEdit) -> Result<Placed> {
+    let cx = &cx.in_turn().await?;
+    as_repeat(cx, &edit, replace(cx, &edit)).await
+}
+
+async fn replace(cx: &Context, edit: &OrderEdit) -> Result<Placed> {
+    let mut tries = 0;
     loop {
         let (action, options) = edit.action(cx).await?;
         tries += 1;
         match cx.client.act(cx.trader()?, action, options).await {
             Err(Error::Refused { reason: Reason::Superseded, .. }) if tries < Edit::TRIES => {}
-            Err(Error::Invalid(SubmitError::NotUpgraded)) if edit.inherits.take().is_some() => {}
             result @ Err(Error::Refused { reason: Reason::NothingToReplace, .. }) => {
                 let not_open = |it| crate::failure::Failure { code: Code::NotOpen, ..it };
                 return cx.show(result).await.map_err(not_open);

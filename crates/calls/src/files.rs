@@ -213,7 +213,9 @@ pub async fn fetch_fill(cx: &Context, AtPlace { place }: AtPlace) -> Result<Fill
 
 pub async fn certificate_file(cx: &Context, ById { id }: ById) -> Result<String> {
     cx.client.catch_up().await;
-    let mut answer = match crate::trading::outcome_of(cx, parse(&id)?, None).await? {
+    let id = parse(&id)?;
+    let outcome = crate::trading::outcome_of(cx, id, None).await?;
+    let mut answer = match cx.client.with_earlier_tries(id, outcome).await {
         Err(Error::Refused { answer, .. }) => *answer,
         answer => answer?,
     };

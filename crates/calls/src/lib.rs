@@ -27,6 +27,7 @@ mod names;
 mod order_watch;
 mod orders;
 mod placing;
+mod repeats;
 mod session;
 mod table;
 mod tape;

@@ -1,5 +1,9 @@
 //! Works out what has become of orders, from their owner's history in the asset that they give.
 
+mod finding;
+
+pub use finding::{find, find_from};
+
 use crate::answers::Status;
 use crate::context::Context;
 use crate::failure::Result;
@@ -36,8 +40,12 @@ pub struct Life {
     counted: Option<Lots>,
     /// What it gave back as it ended, while fills held the rest.
     given_back: Lots,
-    /// What its close said that it had filled, and whether that released any of it.
-    close: Option<(Lots, bool)>,
+    /// What its close said that it had filled, and had released.
+    close: Option<(Lots, Lots)>,
+    /// What its answer said that it had filled, if that left none of it in the book.
+    filled_at_once: Option<Lots>,
+    /// Its size after reductions, less what the orders that it replaced had filled.
+    own_size: Option<Lots>,
     pub is_older_than_history: bool,
     /// The undecided fills of the last read that its history rests on.
     pub in_doubt: Vec<types::FillId>,
@@ -119,17 +127,19 @@ impl Lives {
                 }
                 Record::Completed(it) => {
                     (life.is_answered, life.last_listed) = (true, it.fills.last().copied());
+                    life.filled_at_once = (it.resting == 0).then_some(it.filled);
                     (life.has_ended, life.reason) =
                         (life.has_ended || it.resting == 0, life.reason.or(it.reason));
                 }
                 Record::Closed(it) => {
                     (life.has_ended, life.reason) = (true, Some(it.cause.reason()));
-                    life.close = Some((it.filled, it.released > 0));
+                    life.close = Some((it.filled, it.released));
                     life.was_replaced = it.cause == CloseCause::Replaced;
                 }
                 Record::Reduced(it) if it.released > 0 => {
                     life.reduced_to =
                         Some(life.reduced_to.map_or(it.size, |size| size.min(it.size)));
+                    life.own_size = life.reduced_to.map(|size| size.saturating_sub(it.counted));
                 }
                 Record::Released { .. } => life.was_released = true,
                 _ => {}
@@ -164,6 +174,8 @@ pub struct Walk {
     /// The time of the oldest commit so far.
     pub reached: Millis,
     pub in_doubt: Vec<types::FillId>,
+    /// Once it has read so many more, it gives no further order.
+    pages_left: usize,
 }
 
 impl Walk {
@@ -177,6 +189,7 @@ impl Walk {
             placed,
             reached: Millis::MAX,
             in_doubt,
+            pages_left: usize::MAX,
         }
     }
 
@@ -219,9 +232,10 @@ impl Walk {
                 let head = cx.client.balance(asset, account).await?;
                 (self.next, self.in_doubt) = (Some(head.value.height), head.in_doubt());
             }
-            if self.next == Some(0) {
+            if self.next == Some(0) || self.pages_left == 0 {
                 return Ok(None);
             }
+            self.pages_left -= 1;
             let page =
                 match (cx.client.history(asset, account, self.next, u32::MAX).await, self.next) {
                     (Err(Error::Unserved(why)), Some(height))
@@ -236,24 +250,6 @@ impl Walk {
             (self.next, self.commits) = (Some(page.next.unwrap_or(0)), page.commits.into());
         }
     }
-}
-
-/// The life of an order up to the account's commit at `from`. Its time grows with the history since.
-pub async fn find_from(
-    cx: &Context,
-    (asset, from): (GroupId, Option<Height>),
-    id: ActionId,
-) -> Result<Option<Life>, Error> {
-    // Another group's clock dates a sweep that this one pays for, so that gets some slack.
-    let windows = if asset == id.group { 1 } else { 2 };
-    let since = id.admit_by.saturating_sub(windows * cx.genesis.timings.admit_window_ms);
-    let mut walk = Walk::new(asset, from);
-    while let Some((found, life)) = walk.next(cx, since).await? {
-        if found == id {
-            return Ok(Some(life));
-        }
-    }
-    Ok(None)
 }
 
 /// What `order` has traded since the record at `start`, and the fills in doubt that this leaves out.
@@ -276,12 +272,6 @@ async fn traded_after(
         Some(cut) => Err(Error::from(cut).into()),
         None => Ok((lots, if has_closed { Vec::new() } else { head.in_doubt() })),
     }
-}
-
-pub async fn find(cx: &Context, id: ActionId) -> Result<Option<Life>> {
-    cx.account()?;
-    cx.client.catch_up().await;
-    Ok(find_from(cx, (id.group, None), id).await?)
 }
 
 impl From<OrderDetail> for Life {
@@ -312,7 +302,7 @@ impl Life {
     /// For an order with no start. It `goes_on` if a later commit touches it.
     pub fn bare(&self, cx: &Context, id: ActionId, goes_on: bool) -> BareOrder {
         let status = match self.close {
-            Some((_, true)) => Status::Cancelled,
+            Some((_, 1..)) => Status::Cancelled,
             None if goes_on => Status::Resting,
             _ => Status::Filled,
         };

@@ -8,11 +8,12 @@ use crate::orders::{Order, closing, details, open_by_id, show_open};
 use crate::shapes::{ById, Side};
 use crate::units::Units;
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use harbourline_client::{Answer, Certified, Error, Options, SubmitError, rt};
+use harbourline_client::{Answer, Certified, Effect, Error, Options, rt};
 use harbourline_types::{
     self as types, Action, ActionId, ClientId, Fate, GroupId, Limit, MarketId, Millis, NamedOrder,
     OrderDetail, Reason, Record, Which, limits,
 };
+use std::sync::OnceLock;
 use std::time::Duration;
 
 /// How long other groups have to show an order of the same name, once one has been found.
@@ -34,10 +35,6 @@ given! {
         pub client_id: String,
         /// By default, any.
         pub market: Option<String>,
-    }
-
-    pub struct OfClientId {
-        pub client_id: String,
     }
 
     pub struct HolderQuery {
@@ -190,9 +187,13 @@ pub async fn holder(
         Err(Error::MayHaveRun(refusal)) => {
             holder_in_history(cx, client_id, &refusal).await.map(Some)
         }
-        Err(error) => Err(Code::Unavailable.because(format!(
-            "its group did not say who holds the client id {client_id}: {error}"
-        ))),
+        Err(error) => {
+            // What may yet become of the question is of no concern to the caller.
+            let cause = Some(Failure::from(error)).filter(|it| it.id.is_none());
+            let cause = cause.map(|it| format!(": {}", it.message)).unwrap_or_default();
+            let why = format!("its group did not say who holds the client id {client_id}{cause}");
+            Err(Code::Unavailable.because(why))
+        }
         Ok(_) => Err(Error::Nonsense.into()),
     }
 }
@@ -243,11 +244,6 @@ pub async fn fetch_holder(cx: &Context, query: HolderQuery) -> Result<Option<Str
         Some(true) => last_holder(cx, client_id, half).await?,
         _ => holder(cx, client_id, half, false).await?,
     };
-    Ok(found.map(|it| it.to_string()))
-}
-
-pub async fn fetch_try_under_way(cx: &Context, named: OfClientId) -> Result<Option<String>> {
-    let found = cx.client.try_under_way(cx.trader()?, parse(&named.client_id)?).await;
     Ok(found.map(|it| it.to_string()))
 }
 
@@ -417,26 +413,6 @@ fn none_open(client_id: ClientId) -> Failure {
     Code::NotOpen.because(format!("no open order has the client id {client_id}"))
 }
 
-/// A group of format 6 takes nothing back by a client id, so the order is read, and named by its own.
-async fn by_look_up(
-    cx: &Context,
-    (client_id, market): (ClientId, Option<&Units>),
-    action: impl Fn(ActionId) -> Action,
-) -> Result<TakenBack> {
-    let mut open = open_named(cx, client_id, market).await?;
-    if open.is_none() {
-        let decided = |group| async move {
-            let Some(half) = half_in(cx, group).await? else { return Ok(Vec::new()) };
-            let Some(id) = last_holder(cx, client_id, half).await? else { return Ok(Vec::new()) };
-            until_decided(cx, id).await?;
-            Ok(open_in(cx, (group, client_id), market).await?.value)
-        };
-        open = only(search(cx, market, decided).await?, client_id)?;
-    }
-    let id = open.ok_or_else(|| none_open(client_id))?.open.id;
-    cx.show(cx.client.act(cx.trader()?, action(id), Options::default()).await).await
-}
-
 impl ByClientId {
     /// Any market of that name will do, so a cancel waits for no look-up.
     async fn known_market(&self, cx: &Context) -> Result<Option<MarketId>> {
@@ -454,22 +430,21 @@ impl ByClientId {
 }
 
 /// Asks the group that holds the order, or else each that may. No failed read stops a cancel.
-async fn cancel_anywhere(
-    cx: &Context,
-    client_id: ClientId,
-    cancel: &Action,
-) -> Result<Answer, Option<Failure>> {
+async fn cancel_anywhere(cx: &Context, client_id: ClientId, cancel: &Action) -> Result<Answer> {
     let holder = match rt::timeout(NAMESAKES_WITHIN * 3 / 2, open_named(cx, client_id, None)).await
     {
-        Ok(Err(failure)) if failure.code == Code::BadRequest => return Err(Some(failure)),
+        Ok(Err(failure)) if failure.code == Code::BadRequest => return Err(failure),
         found => found.ok().and_then(Result::ok).flatten().map(|it| it.open),
     };
+    let ended = &OnceLock::new();
     let send = |cancel, options| async move {
-        let result = cx.client.act(cx.trader()?, cancel, options).await;
-        if is_unknown(&result) {
-            Ok(Vec::new())
-        } else {
-            Ok(vec![result.map_err(|it| cx.failure(it))?])
+        match cx.client.act(cx.trader()?, cancel, options).await {
+            Ok(answer) if matches!(answer.facts.effect, Effect::NothingToCancel { .. }) => {
+                _ = ended.set(answer);
+                Ok(Vec::new())
+            }
+            result if is_unknown(&result) => Ok(Vec::new()),
+            result => Ok(vec![result.map_err(|it| cx.failure(it))?]),
         }
     };
     let cancel_in = |group| send(cancel.clone(), Options::in_group(group));
@@ -477,39 +452,24 @@ async fn cancel_anywhere(
         // Its market's other group may not have said.
         Some(open) => {
             let order = NamedOrder::new(client_id, Some(open.limit.market)).into();
-            send(Action::CancelNamed { order }, Options::default()).await
+            send(Action::CancelNamed { order }, Options::default()).await?
         }
-        None => search(cx, None, cancel_in).await,
+        None => search(cx, None, cancel_in).await?,
     };
-    match &mut found {
-        Ok(found) if found.len() > 1 => {
-            let why = format!("two orders had the client id {client_id}, and each was taken back");
-            Err(Some(Code::Conflict.because(why).about(found[0].id, true)))
-        }
-        Ok(found) => found.pop().ok_or(Some(none_open(client_id))),
-        Err(it) => {
-            Err(Some(it.clone()).filter(|it| it.reason.as_deref() != Some(Failure::NOT_UPGRADED)))
-        }
+    if found.len() > 1 {
+        let why = format!("two orders had the client id {client_id}, and each was taken back");
+        return Err(Code::Conflict.because(why).about(found[0].id, true));
     }
+    found.pop().or_else(|| ended.get().cloned()).ok_or_else(|| none_open(client_id))
 }
 
 pub async fn cancel_by_client_id(cx: &Context, named: ByClientId) -> Result<TakenBack> {
     let (client_id, cancel) = (parse(&named.client_id)?, named.action(cx).await?);
-    let market = named.known_market(cx).await?.map(|it| cx.units(it)).transpose()?;
-    let result = match market {
+    let result = match named.market {
         Some(_) => cx.client.act(cx.trader()?, cancel, Options::default()).await,
-        None => match cancel_anywhere(cx, client_id, &cancel).await {
-            Ok(answer) => Ok(answer),
-            Err(Some(failure)) => return Err(failure),
-            Err(None) => Err(SubmitError::NotUpgraded.into()),
-        },
+        None => Ok(cancel_anywhere(cx, client_id, &cancel).await?),
     };
-    match result {
-        Err(Error::Invalid(SubmitError::NotUpgraded)) => {
-            by_look_up(cx, (client_id, market.as_deref()), |order| Action::Cancel { order }).await
-        }
-        result => cx.show(result).await,
-    }
+    cx.show(result).await
 }
 
 pub async fn reduce_by_client_id(cx: &Context, it: ReductionByClientId) -> Result<TakenBack> {
@@ -522,10 +482,6 @@ pub async fn reduce_by_client_id(cx: &Context, it: ReductionByClientId) -> Resul
             .act(cx.trader()?, Action::ReduceNamed { order, lots }, Options::default())
             .await;
         match result {
-            Err(Error::Invalid(SubmitError::NotUpgraded)) => {
-                let reduce = |order| Action::Reduce { order, market, lots };
-                return by_look_up(cx, (client_id, Some(&units)), reduce).await;
-            }
             Err(Error::Refused { reason: Reason::WrongMarket, .. }) => {
                 match cx.successor(&it.market, &units).await {
                     Some(next) => units = next,

@@ -8,13 +8,14 @@ use crate::answers::{Answer, Placed};
 use crate::context::{Context, parse_some};
 use crate::failure::{Code, Failure, Result, bad};
 use crate::orders::Receipt;
+use crate::repeats::as_repeat;
 use crate::shapes::Side;
 use crate::table::Stream;
 use crate::units::Units;
 use futures_util::{StreamExt, stream};
 use harbourline_client::pricing::{self, Quantity, Unpriced};
 use harbourline_client::{Error, Options};
-use harbourline_types::{self as types, Action, Fate, Level, Millis, Order, Reason, limits};
+use harbourline_types::{self as types, Action, Level, Millis, Order, Reason, limits};
 
 /// The expiry of an order that only asks what holds its client id. Its refusal leaves that free.
 const LONG_EXPIRED: Option<Millis> = Some(1);
@@ -283,7 +284,7 @@ impl NewOrder {
             (Err(Error::Refused { reason: Reason::MarketDelisted, .. }), Some(limit)) => {
                 cx.successor(&self.market, &*cx.units(limit.market)?).await.is_some()
             }
-            (result, _) => matches!(result, Err(Error::MayHaveRun(_))),
+            _ => false,
         };
         match goes_on {
             true => Ok(Answer::Placed(Box::pin(place(cx, self)).await?.into())),
@@ -294,10 +295,15 @@ impl NewOrder {
     /// A market order is priced anew at each try, so the ledger takes its repeat for another order.
     async fn unless_repeat(cx: &Context, error: Error, is_same: impl Fn(&Order) -> bool) -> Told {
         let Error::ClientIdUsed { answer, .. } = &error else { return Err(error) };
-        let types::Record::Duplicate(duplicate) = &answer.record else { return Err(error) };
-        let (first, fate): (_, Fate) = (duplicate.first, duplicate.fate.clone());
-        let first = cx.client.holding_duplicate(answer).first_answer(first, fate).await;
-        let first = first.map_err(|_| Error::Unresolved(duplicate.first))?;
+        let first = match &answer.record {
+            types::Record::Duplicate(it) => {
+                let holder = cx.client.holding_duplicate(answer);
+                let first = holder.first_answer(it.first, it.fate.clone()).await;
+                first.map_err(|_| Error::Unresolved(it.first))?
+            }
+            // This try failed, and the client has itself waited for the earlier one.
+            _ => (**answer).clone(),
+        };
         match first.facts.signed.as_ref().map(|it| &it.action) {
             Some(Action::Place(order)) if is_same(order) => Ok(first),
             Some(_) => Err(error),
@@ -330,7 +336,8 @@ pub async fn unless_market_order(cx: &Context, error: Error) -> Failure {
 }
 
 pub async fn create_order(cx: &Context, new: NewOrder) -> Result<Placed> {
-    place(&cx.in_turn(&new.client_id).await?, &new).await
+    let cx = &cx.in_turn().await?;
+    as_repeat(cx, &new, place(cx, &new)).await
 }
 
 async fn place(cx: &Context, new: &NewOrder) -> Result<Placed> {
@@ -362,10 +369,13 @@ async fn place(cx: &Context, new: &NewOrder) -> Result<Placed> {
 }
 
 pub async fn start_order(cx: &Context, new: NewOrder) -> Result<Stream<Progress>> {
-    let cx = &cx.in_turn(&new.client_id).await?;
-    let (action, trader) = (new.action(cx).await?, cx.trader()?.clone());
-    let signed = action.0.clone();
-    let mut sent = cx.client.send(&trader, vec![action]).await?.pop().ok_or(Error::Closed)??;
+    let (cx, trader) = (&cx.in_turn().await?, cx.trader()?.clone());
+    let send = async {
+        let signed = new.action(cx).await?;
+        let sent = cx.client.send(&trader, vec![signed.clone()]).await?.pop();
+        Ok((sent.ok_or(Error::Closed)??, signed))
+    };
+    let (mut sent, signed) = as_repeat(cx, &new, send).await?;
     let (cx, first) = (cx.clone(), Progress::Sent { id: sent.id.to_string() });
     let rest = async move {
         let receipt = sent.receipt(&trader).await.ok().flatten();
@@ -373,7 +383,8 @@ pub async fn start_order(cx: &Context, new: NewOrder) -> Result<Stream<Progress>
             .and_then(|it| cx.receipt(&it).ok())
             .map(|receipt| Ok(Progress::Saved { receipt }));
         let answered = async move {
-            match new.finish(&cx, &signed, sent.answer().await).await? {
+            let result = cx.client.follow_up(&trader, signed.clone(), sent.answer().await).await;
+            match new.finish(&cx, &signed.0, result).await? {
                 Answer::Placed(order) => Ok(Progress::Answered { order }),
                 _ => Err(Error::Nonsense.into()),
             }

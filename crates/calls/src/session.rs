@@ -215,7 +215,7 @@ impl Session {
                         .send(format!(r#"{{"id":{id},"result":{result},"settled":{settled}}}"#));
                 }
                 Ok(Reply::Stream(stream)) => serve((&host, &context, id), stream, pulls).await,
-                Err(error) => host.tell(failed(&context, id, error).await),
+                Err(error) => host.tell(failed(&context, id, error)),
             }
             id
         });
@@ -228,8 +228,8 @@ async fn stopped(context: &Context) -> Failure {
     Code::Closed.because("the call was stopped, or its client closed")
 }
 
-async fn failed(context: &Context, id: u64, mut error: Failure) -> Value {
-    context.weigh(&mut error).await;
+fn failed(context: &Context, id: u64, mut error: Failure) -> Value {
+    context.weigh(&mut error);
     json!({ "id": id, "error": error, "settled": context.settled() })
 }
 
@@ -251,12 +251,12 @@ async fn serve(
         host.tell_news(context);
         match item {
             Some(Ok(result)) => host.tell(json!({ "id": id, "result": result })),
-            Some(Err(error)) => return host.tell(failed(context, id, error).await),
+            Some(Err(error)) => return host.tell(failed(context, id, error)),
             None => {
                 return host.tell(json!({ "id": id, "done": true, "settled": context.settled() }));
             }
         }
     }
     drop(stream);
-    host.tell(failed(context, id, stopped(context).await).await);
+    host.tell(failed(context, id, stopped(context).await));
 }

@@ -14,6 +14,7 @@ use crate::names::{self, *};
 use crate::order_watch::{self, *};
 use crate::orders::{self, *};
 use crate::placing::{self, *};
+use crate::repeats::{self, *};
 use crate::shapes::*;
 use crate::tape::{self, *};
 use crate::trading::{self, *};
@@ -137,7 +138,7 @@ table! {
         /// The id of the action that holds a client id, in the asset that this side gives.
         fetchHolder(HolderQuery) -> Option<String> = names::fetch_holder;
         /// An action that this client has signed under a client id, and that has no outcome yet.
-        fetchTryUnderWay(OfClientId) -> Option<String> = names::fetch_try_under_way;
+        fetchTryUnderWay(OfTry) -> Option<String> = repeats::fetch_try_under_way;
         /// The order that this one was signed to replace.
         fetchReplaced(ById) -> Option<String> = names::fetch_replaced;
         fetchOrders(OrderQuery) -> Orders = orders::fetch_orders;

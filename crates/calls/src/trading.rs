@@ -4,6 +4,7 @@ use crate::answers::{Acknowledged, Answer, Outcome, Placed, TakenBack, Transferr
 use crate::context::{Context, parse, parse_some};
 use crate::failure::{Code, Result, bad};
 use crate::placing::{Fee, fee_of, unless_market_order};
+use crate::repeats::as_repeat;
 use crate::shapes::{ById, Side};
 use futures_util::future::{join_all, try_join_all};
 use harbourline_client::{self as client, Delay, Error, Options, SubmitError};
@@ -22,6 +23,8 @@ given! {
         pub id: String,
         /// The account that it was signed for. Without it, another client cannot tell that an old action never ran.
         pub account: Option<String>,
+        /// Speaks of this one try, for a program that knows all the tries under its client id.
+        pub by_itself: Option<bool>,
     }
 
     pub struct Stop {
@@ -187,12 +190,16 @@ impl Take {
 }
 
 pub async fn take(cx: &Context, take: Take) -> Result<Placed> {
-    let cx = &cx.in_turn(&take.client_id).await?;
-    act(cx, take.action(cx).await?).await
+    let cx = &cx.in_turn().await?;
+    as_repeat(cx, &take, async { act(cx, take.action(cx).await?).await }).await
 }
 
 pub async fn sweep(cx: &Context, sweep: Sweep) -> Result<Placed> {
-    let cx = &cx.in_turn(&sweep.client_id).await?;
+    let cx = &cx.in_turn().await?;
+    as_repeat(cx, &sweep, fill_all(cx, &sweep)).await
+}
+
+async fn fill_all(cx: &Context, sweep: &Sweep) -> Result<Placed> {
     if !(1..=harbourline_types::limits::MAX_LEGS).contains(&sweep.legs.len()) {
         return Err(bad(format!(
             "a sweep has from 1 to {} legs",
@@ -233,8 +240,7 @@ impl Payment {
 }
 
 pub async fn transfer(cx: &Context, payment: Payment) -> Result<Transferred> {
-    cx.note_name(&payment.client_id)?;
-    act(cx, payment.action(cx).await?).await
+    as_repeat(cx, &payment, async { act(cx, payment.action(cx).await?).await }).await
 }
 
 pub async fn withdraw(cx: &Context, withdrawal: Withdrawal) -> Result<Transferred> {
@@ -258,7 +264,7 @@ pub async fn outcome_of(
 ) -> Result<Result<client::Answer, Error>> {
     let owner = cx.owner_of(id).or(owner);
     let account = owner.map_or_else(|| cx.account(), Ok)?;
-    match cx.client.outcome_of(account, id).await {
+    match cx.client.outcome_of_try(account, id).await {
         Err(Error::Forgotten(_)) if owner.is_none() => {
             let why = format!(
                 "{id} is too old for its group to know, and is not in the history of {}; it may be another \
@@ -276,10 +282,17 @@ pub async fn outcome_of(
     }
 }
 
-pub async fn resolve(cx: &Context, OfAction { id, account }: OfAction) -> Result<Answer> {
+pub async fn resolve(
+    cx: &Context,
+    OfAction { id, account, by_itself }: OfAction,
+) -> Result<Answer> {
     let (id, owner) = (cx.id(&id).await?, parse_some(&account)?);
     cx.answer_for(id);
-    match outcome_of(cx, id, owner).await? {
+    let mut outcome = outcome_of(cx, id, owner).await?;
+    if by_itself != Some(true) {
+        outcome = cx.client.with_earlier_tries(id, outcome).await;
+    }
+    match outcome {
         // That is about a read, and not about the action.
         Err(Error::Invalid(why)) if why != SubmitError::UnknownGroup => {
             Err(Error::Unresolved(id).into())

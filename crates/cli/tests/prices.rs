@@ -75,3 +75,24 @@ fn known_issue_a_sale_with_a_fee_can_empty_an_account_and_be_repeated() {
         assert_eq!(ran(&api, who, &sale)["id"], first["id"]);
     }
 }
+
+#[test]
+fn a_repeated_edit_gets_its_first_answer_though_the_market_has_moved() {
+    let api = Api::start();
+    let ask = ran(&api, "alice", "sell BTC/EUR 0.1 61000");
+    let edit = format!("edit {} --price 60500 --client-id edit-1", ask["id"].as_str().unwrap());
+    let first = ran(&api, "alice", &edit);
+    ran(&api, "bob", "buy BTC/EUR 0.1 60500");
+    ran(&api, "bob", "buy BTC/EUR 0.1 64000 --force");
+    let again = ran(&api, "alice", &edit);
+    assert_eq!([&again["id"], &again["repeat"]], [&first["id"], &json!(true)]);
+}
+
+#[test]
+fn an_order_whose_own_group_is_stalled_gets_no_further_than_that() {
+    let api = Api::start();
+    (4..6).for_each(|peer| api.signal(peer, Signal::STOP));
+    let (printed, error) = run(&api, "bob", "buy BTC/EUR 0.1 60000");
+    assert!(error.contains("EUR group") && !error.contains("--force"), "{error}");
+    assert_eq!(printed["status"], "not_sent");
+}

@@ -119,6 +119,8 @@ pub struct Options {
     /// With `admit_by`, gives the same action the same id each time. Random if unset. Seals and the
     /// tape show ids, so a number that can be guessed lets anyone confirm a guess at the action.
     pub number: Option<u64>,
+    /// Picks a random number so that [`crate::may_be_repeat`] tells the truth. The async client sets it.
+    pub marks_id: bool,
     /// From [`crate::Core::sequence`], for an action that was called for before it is submitted.
     /// The caller has then read its groups meanwhile, so it is signed with no wait for a height.
     pub sequence: Option<u64>,

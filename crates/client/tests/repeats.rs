@@ -282,13 +282,13 @@ async fn a_lost_try_that_a_cancel_by_client_id_has_barred_is_waited_for_no_more(
     served.brokers().ledger.answers_cancels = true;
     let named = Options { client_id: Some(name), ..Options::default() };
     let lost = client.send(&trader, vec![(order(PostOnly), named)]).await.unwrap().remove(0);
-    assert_eq!(client.try_under_way(&trader, name).await, Some(lost.unwrap().id));
+    assert_eq!(client.tries_under_way(&trader, name).await, [(lost.unwrap().id, order(PostOnly))]);
 
     served.brokers().ledger.refuses_next = Some(Reason::UnknownClientId);
     let cancel = Action::CancelNamed { order: NamedOrder::new(name, None).into() };
     let missed = client.act(&trader, cancel, Options::in_group(group)).await;
     assert!(matches!(missed, Err(Error::Refused { reason: Reason::UnknownClientId, .. })));
-    assert_eq!(client.try_under_way(&trader, name).await, None);
+    assert_eq!(client.tries_under_way(&trader, name).await, []);
 }
 
 #[test]

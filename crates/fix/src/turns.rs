@@ -40,6 +40,8 @@ pub struct Funds {
 #[derive(Default)]
 struct Earlier {
     placed: Reach,
+    /// Those of them that replace no order.
+    new: Reach,
     withdrawn: Reach,
     /// The old prices of replacements, which fail if their offers are cancelled as self-trades.
     replaced: Reach,
@@ -160,6 +162,9 @@ impl Earlier {
                 }
                 let level = Level::of(genesis, limit);
                 self.placed.add(level);
+                if !replaces {
+                    self.new.add(level);
+                }
                 self.moved_to.extend((replaces && step.sent.is_none()).then_some(level));
                 price_of(order)
                     .filter(|_| replaces)
@@ -225,6 +230,7 @@ impl Earlier {
     }
 
     /// Whether an order could change what they do: by funding one, or by moving an offer out of its way.
+    /// That is what the second of two replacements is for, and the book has the first wait for it (D8).
     fn could_be_changed_by(
         &self,
         genesis: &Genesis,
@@ -237,7 +243,7 @@ impl Earlier {
             _ => None,
         };
         let may_take = terms.tif != TimeInForce::PostOnly;
-        old.is_some_and(|old| self.placed.crosses(Level::of(genesis, &old.terms.limit)))
+        old.is_some_and(|old| self.new.crosses(Level::of(genesis, &old.terms.limit)))
             || may_take && self.short.contains(&other_group(genesis, &terms.limit))
     }
 

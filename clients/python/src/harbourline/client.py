@@ -447,7 +447,8 @@ class Client(Reader):
 
         It gives or raises what that call would have, and never sends the action again. `account` is
         whom another client signed it for. Without that, an old action that history does not show
-        raises `OutcomeUnknown`, and not `Forgotten`.
+        raises `OutcomeUnknown`, and not `Forgotten`. If another client signed it under a client id,
+        and it never ran, an earlier try may have, so that raises `RetryTooOld`.
         """
         return views.answer(await self._acts.resolve({"id": id, "account": account}))
 
@@ -459,11 +460,6 @@ class Client(Reader):
             raise
         except HarbourlineError as error:
             return [error]
-
-    async def _unless_under_way(self, client_id: str | None, error: HarbourlineError) -> None:
-        """For a call that has sent nothing, which says nothing of an earlier try."""
-        if client_id and (id := await self._reads.fetchTryUnderWay({"clientId": client_id})):
-            raise OutcomeUnknown(id, f"{id} may have run, or may yet: {error}") from error
 
 
 async def _reduced(call: Awaitable[calls.TakenBack]) -> Reduction | Cancellation:

@@ -277,14 +277,29 @@ pub struct Place {
 }
 
 impl Place {
+    /// The market, and the group that pays. Nothing is sent without that group, so it is waited for
+    /// here, and not by each later step in turn.
+    async fn market(&self, client: &Client, side: Side) -> Result<(MarketId, GroupId)> {
+        let known = client.genesis().find_market(&self.market).map(|it| it.1.paying_group(side));
+        let early = async { Some(client.time(known.ok()?).await) };
+        let (market, early) = tokio::join!(client.find_market_for(&self.market, side), early);
+        let market = market?;
+        let group = client.genesis().pair(market).paying_group(side);
+        let reached = if let Some(reached) = early { reached } else { client.time(group).await };
+        if let Err(error) = reached {
+            self.acting.online.print(show::unanswered(&error, false))?;
+            return Err(error.into());
+        }
+        Ok((market, group))
+    }
+
     async fn at_market(&self, client: &Client, side: Side) -> Result<()> {
         let tif = match self.tif {
             None | Some(Tif::Ioc) => TimeInForce::Ioc,
             Some(Tif::Fok) => TimeInForce::Fok,
             Some(_) => bail!("a market order is ioc or fok"),
         };
-        let (market, genesis) =
-            (client.find_market_for(&self.market, side).await?, client.genesis());
+        let ((market, _), genesis) = (self.market(client, side).await?, client.genesis());
         let (pair, fee) = (genesis.pair(market), self.fee.fee());
         let quantity = match (&self.spend, &self.size) {
             (Some(cost), _) => Quantity::Cost(genesis[pair.quote].scale().parse(cost)?),
@@ -323,8 +338,7 @@ impl Place {
         let (Some(size), Some(price)) = (&self.size, &self.price) else {
             return self.at_market(&client, side).await;
         };
-        let market = client.find_market_for(&self.market, side).await?;
-        let group = genesis.pair(market).paying_group(side);
+        let (market, group) = self.market(&client, side).await?;
         let limit_in = |market| genesis.parse_limit(&format!("id:{market}"), side, size, price);
         let tif = self.tif.map(|tif| match tif {
             Tif::Gtc => TimeInForce::Gtc,
@@ -436,7 +450,9 @@ impl EditOrder {
         };
         let options = Options { kept_size: self.size.is_none(), ..Options::default() };
         let try_once = async || {
-            let intent = match self.unchanged(&client).await? {
+            let unchanged = self.unchanged(&client).await?;
+            let is_guess = unchanged.is_none();
+            let intent = match unchanged {
                 Some(same) => {
                     let order = change(same)?;
                     match prices::check(&client, &order, self.force || self.price.is_none()).await {
@@ -454,7 +470,6 @@ impl EditOrder {
                     error: Error::NotOpen(self.order).into(),
                 },
             };
-            let is_guess = matches!(intent, Intent::Recall { .. });
             let mut attempt = self.acting.attempt(&client, intent, options).await?;
             if is_guess {
                 attempt.doubt_repeat();

@@ -350,6 +350,11 @@ pub fn standing(genesis: &Genesis, id: ActionId, standing: &Standing) -> Report 
             format!("not admitted; it may be until {}", time_text(id.admit_by)),
             json!({}),
         ),
+        Fate::Never if harbourline_client::may_be_repeat(id) => (
+            "never",
+            "never admitted, and now it never can be; an earlier try under its client id may have run, so repeat it under that id".into(),
+            json!({}),
+        ),
         Fate::Never => ("never", "never admitted, and now it never can be".into(), json!({})),
         Fate::Forgotten => (
             "forgotten",

@@ -160,7 +160,7 @@ impl Pool {
         } else if self.current.and_then(|peer| self.get(peer)).is_some_and(Broker::is_well) {
             return self.current;
         }
-        let choice = self.next_choice(preferred, &[])?;
+        let choice = self.next_choice((preferred, None), &[])?;
         let current = self.current.and_then(|peer| self.get(peer));
         if preferred.is_none() && current.is_none_or(|b| !b.is_promising(now, 500 * MS)) {
             self.current = Some(choice);
@@ -170,8 +170,15 @@ impl Pool {
 
     /// The best broker for a job that has been to `tried`, oldest first: one that it has not been
     /// to, that is well, and that is of another group. Brokers fail together, so a second copy goes
-    /// to the one of those that sent records last.
-    pub fn next_choice(&mut self, anchor: Option<PeerId>, tried: &[PeerId]) -> Option<PeerId> {
+    /// to the one of those that sent records last. If that fails too, the job's `group` may be cut off,
+    /// so every other copy from then on goes to one of its own members.
+    pub fn next_choice(
+        &mut self,
+        (anchor, group): (Option<PeerId>, Option<GroupId>),
+        tried: &[PeerId],
+    ) -> Option<PeerId> {
+        let is_member = |peer: &PeerId| Some(self.seat_of(*peer).group()) == group;
+        let wants_member = matches!(tried, [_, .., last] if !is_member(last));
         let anchor = self.order.iter().position(|peer| Some(*peer) == anchor.or(self.current));
         let (before, after) = self.order.split_at(anchor.unwrap_or(0));
         let rank = |peer: &PeerId| {
@@ -179,7 +186,10 @@ impl Pool {
             let recency = tried.iter().position(|other| other == peer);
             let same_group = tried.last().is_some_and(|last| last.group() == peer.group());
             let freshness = Reverse(tried.last().map(|_| broker.delivered));
-            Some(((broker.is_mute(), recency, !broker.is_well(), same_group, freshness), *peer))
+            let is_far = wants_member && !is_member(peer);
+            let rank =
+                (broker.is_mute(), recency, is_far, !broker.is_well(), same_group, freshness);
+            Some((rank, *peer))
         };
         let ((mute, recency, ..), peer) =
             after.iter().chain(before).filter_map(rank).min_by_key(|(rank, _)| *rank)?;

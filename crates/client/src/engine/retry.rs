@@ -87,7 +87,7 @@ impl Core {
             _ if insisted.is_some() => insisted,
             0 if source.is_some() => source,
             0 => self.pool.first_choice(job.preferred, now),
-            _ => self.pool.next_choice(job.preferred, &tried),
+            _ => self.pool.next_choice((job.preferred, Some(job.group)), &tried),
         };
         let Some(peer) = choice else { return false };
         if self.is_too_new(number, peer) || self.jobs.is_waiting(number, Wait::Signature) {

@@ -114,7 +114,8 @@ impl Core {
 
     /// The broker that an order would go to, if that says that `group` is crowded.
     fn crowded_broker(&mut self, group: GroupId, preferred: Option<PeerId>) -> Option<PeerId> {
-        let peer = self.is_crowded(group).then(|| self.pool.next_choice(preferred, &[]))??;
+        let peer =
+            self.is_crowded(group).then(|| self.pool.next_choice((preferred, None), &[]))??;
         self.has_line(peer, group).then_some(peer)
     }
 

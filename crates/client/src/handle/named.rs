@@ -1,6 +1,5 @@
 //! Cancels and reductions by client id, which reach an order whichever try placed it (O9).
 
-use super::tries::Tried;
 use super::{Client, Error};
 use crate::rt::timeout;
 use crate::{Answer, Effect, Options, SubmitError, Trader};
@@ -58,16 +57,17 @@ impl Client {
 
     /// The order's id may be a retry's. A group names the first try of one that it has had. It knows
     /// nothing of any other, so if this client has signed that, a miss goes on by its client id.
-    pub(super) async fn take_back(
+    pub(super) async fn unless_retry(
         &self,
         trader: &Trader,
-        action: Action,
-        options: Options,
+        (action, options): (Action, Options),
+        mut result: Result<Answer, Error>,
     ) -> Result<Answer, Error> {
-        let Some(id) = action.taken_back() else {
-            return self.take_back_named(trader, action, options).await;
-        };
-        let result = self.take_back_by_id(trader, action.clone(), options).await;
+        let Some(id) = action.taken_back() else { return result };
+        if let Err(Error::RanAs { first, .. }) = result {
+            let options = Options { client_id: None, first_tried: None, ..options };
+            result = self.act_in_time(trader, action.taking_back(first), options).await;
+        }
         if action.is_bar() || !has_missed(&result) {
             return result;
         }
@@ -89,76 +89,8 @@ impl Client {
             None => Action::CancelNamed { order: order.into() },
         };
         let options = Options { same_as: Some(tried.fingerprint), ..Options::in_group(id.group) };
-        let second = match self.take_back_in(trader, named, options).await {
-            Err(Error::Invalid(SubmitError::NotUpgraded)) => {
-                let found = Box::pin(self.take_back_by_look_up(trader, &action, id, tried));
-                return found.await?.map_or(result, Ok);
-            }
-            second => second,
-        };
+        let second = self.take_back_in(trader, named, options).await;
         if has_missed(&second) { result } else { second }
-    }
-
-    async fn take_back_by_id(
-        &self,
-        trader: &Trader,
-        action: Action,
-        options: Options,
-    ) -> Result<Answer, Error> {
-        match self.act_in_time(trader, action.clone(), options).await {
-            Err(Error::RanAs { first, .. }) => {
-                let options = Options { client_id: None, first_tried: None, ..options };
-                self.act_in_time(trader, action.taking_back(first), options).await
-            }
-            result => result,
-        }
-    }
-
-    /// A group of format 6 takes nothing back by a client id. So this goes by the ids of the tries before
-    /// `retry` that have no outcome, and then of the open order. `None` if none of them is open.
-    async fn take_back_by_look_up(
-        &self,
-        trader: &Trader,
-        action: &Action,
-        retry: ActionId,
-        tried: Tried,
-    ) -> Result<Option<Answer>, Error> {
-        let take_back = async |id| {
-            let result =
-                self.take_back_by_id(trader, action.taking_back(id), Options::default()).await;
-            if has_missed(&result) { Ok(None) } else { result.map(Some) }
-        };
-        let (own, same) = (trader.clone(), tried.clone());
-        let earlier = self.call(move |hub| {
-            let mut tries = hub.tries.under(&own, retry.group, same.client_id);
-            tries.retain(|id| {
-                *id != retry
-                    && id.admit_by <= retry.admit_by
-                    && hub.tries.named(*id).is_some_and(|it| it == same)
-            });
-            tries
-        });
-        for id in earlier.await? {
-            if let found @ Some(_) = take_back(id).await? {
-                return Ok(found);
-            }
-        }
-        let which = Which::Named { signer: trader.signer, client_id: tried.client_id.into() };
-        let query = Query::Orders { owner: trader.account(), which };
-        let Reading::Orders(held) = self.reading_as(trader).read(retry.group, query).await?.value
-        else {
-            return Err(Error::Nonsense);
-        };
-        let first = held.iter().map(|detail| &detail.open).find(|open| {
-            open.id.admit_by <= retry.admit_by && open.limit.price == tried.order.limit.price
-        });
-        let Some(first) = first else { return Ok(None) };
-        // Only history has the size that it was signed with.
-        match self.reading_as(trader).order_as_signed(first.id).await? {
-            Some(signed) if signed == tried.order => take_back(first.id).await,
-            Some(_) => Ok(None),
-            None => Err(Error::Unresolved(first.id)),
-        }
     }
 
     /// The order that ran in the place of `id`, if that was a retry under its client id (O9).
@@ -181,7 +113,7 @@ impl Client {
 
     /// With no group in `options`, it goes to its market's in turn, until one finds the order. If either
     /// could not be read, it goes to both at once.
-    async fn take_back_named(
+    pub(super) async fn take_back_named(
         &self,
         trader: &Trader,
         action: Action,

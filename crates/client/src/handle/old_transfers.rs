@@ -16,20 +16,19 @@ enum Past {
 }
 
 impl Client {
-    /// Runs `action`, unless it is a transfer that was made under its client id before the group's
+    /// `result`, unless `action` is a transfer that was made under its client id before the group's
     /// upgrade. That one's answer is then given. If history cannot tell, it may have run.
     pub(super) async fn unless_paid_before(
         &self,
         trader: &Trader,
-        action: Action,
-        options: Options,
+        (action, options): (Action, Options),
+        result: Result<Answer, Error>,
     ) -> Result<Answer, Error> {
         let (&Action::Transfer { to, amount }, Some(name), Some(asset), None) =
             (&action, options.client_id, options.group, options.number)
         else {
-            return self.act_in_time(trader, action, options).await;
+            return result;
         };
-        let result = self.act_in_time(trader, action.clone(), options).await;
         let Err(Error::MayHaveRun(refusal)) = &result else {
             return result;
         };

@@ -3,26 +3,35 @@
 use super::trade::POLL_GAP;
 use super::{Client, Error};
 use crate::rt::{Instant, sleep};
-use crate::{AccountCommit, Answer, Delay, Unserved};
+use crate::{AccountCommit, Answer, Delay, Unserved, may_be_repeat};
 use harbourline_types::{Account, ActionId, Fate, Record, RecordRef};
 
 impl Client {
     /// Waits for the outcome of `owner`'s action `id`, as [`super::Sent::answer`] would have given it.
-    /// An action that has not left never runs. If this client signed it under a client id, its group is
-    /// then asked whether an earlier try has that.
+    /// An action that has not left never runs.
     pub async fn outcome_of(&self, owner: Account, id: ActionId) -> Result<Answer, Error> {
-        match self.outcome_of_try(owner, id).await {
-            Err(failure @ (Error::NeverRan { .. } | Error::Forgotten(_))) => {
-                match self.call(move |hub| hub.tries.lost(id)).await? {
-                    Some(tried) => Box::pin(self.unless_repeat(id, tried, failure)).await,
-                    None => Err(failure),
-                }
-            }
-            outcome => outcome,
+        self.with_earlier_tries(id, self.outcome_of_try(owner, id).await).await
+    }
+
+    /// If the try `id` never ran, and had a client id, its group is asked whether an earlier try has that.
+    /// Only the client that signed it knows what to ask, and any other gives [`Delay::MayBeRepeat`].
+    pub async fn with_earlier_tries(
+        &self,
+        id: ActionId,
+        outcome: Result<Answer, Error>,
+    ) -> Result<Answer, Error> {
+        let Err(failure @ (Error::NeverRan { .. } | Error::Forgotten(_))) = outcome else {
+            return outcome;
+        };
+        match self.call(move |hub| hub.tries.lost(id)).await? {
+            Some(tried) => Box::pin(self.unless_repeat(id, tried, failure)).await,
+            None if may_be_repeat(id) => Err(Error::Delayed { id, delay: Delay::MayBeRepeat }),
+            None => Err(failure),
         }
     }
 
-    async fn outcome_of_try(&self, owner: Account, id: ActionId) -> Result<Answer, Error> {
+    /// As [`Client::outcome_of`], but it speaks of this one try.
+    pub async fn outcome_of_try(&self, owner: Account, id: ActionId) -> Result<Answer, Error> {
         let (deadline, mut gap) = (Instant::now() + self.action_timeout, POLL_GAP);
         let answer = loop {
             let fate = self.fate_alone(id).await?;

@@ -7,10 +7,12 @@ use crate::{ACCOUNT_PAGE, Certified, Facts, Proved, Signed, fetches, request_in}
 use crate::{
     AccountCommit, Answer, Effect, Evidence, Fill, Options, OwnTrade, Proven, Reply, Unserved,
 };
+use futures_util::future::try_join_all;
 use harbourline_types::{
     Account, Action, ActionId, Claimed, Extract, Fetch, FillId, FillStage, Filled, GroupId, Header,
     Height, Lots, Mention, Order, Record, RecordRef, Seat, Select, Tag, Verifier, limits::MAX_PAGE,
 };
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
@@ -37,6 +39,7 @@ impl Informant {
 /// How many records before an action's first are searched for its request, at the first try. Each
 /// further try takes this many times more.
 const LOOK_BACK: u32 = 8;
+const FETCHES_AT_ONCE: usize = 8;
 
 /// `None` if the custodians no longer keep what was asked for.
 pub(super) fn unless_pruned<T>(fetched: Result<T, Error>) -> Result<Option<T>, Error> {
@@ -432,6 +435,27 @@ impl Client {
         let Reply::Account(commits) = self.reply(asked).await? else { return Err(Error::Nonsense) };
         let next = commits.last().map(|last| last.change.previous).filter(|height| *height > 0);
         Ok(HistoryPage { commits, next, in_doubt })
+    }
+
+    /// A page of an account's commits that name its `order`, oldest first and within `heights`. It is
+    /// found by an index, so nothing proves that it leaves none out.
+    pub async fn commits_naming(
+        &self,
+        (account, order): (Account, ActionId),
+        heights: RangeInclusive<Height>,
+    ) -> Result<Vec<AccountCommit>, Error> {
+        let page = self.mentions((order.group, Mention::Order(order)), *heights.start(), None);
+        let Reply::Commits(page) = page.await? else { return Err(Error::Nonsense) };
+        let is_own = |it: &&Arc<Proven>| it.records().iter().any(|it| it.1.concerns(&account));
+        let mut found = Vec::from_iter(page.iter().filter(is_own).map(|it| it.header().height));
+        found.retain(|height| heights.contains(height));
+        let mut commits = Vec::new();
+        for some in found.chunks(FETCHES_AT_ONCE) {
+            let read = |height: &Height| self.history(order.group, account, Some(*height), 1);
+            let pages = try_join_all(Vec::from_iter(some.iter().map(read))).await?;
+            commits.extend(pages.into_iter().flat_map(|it| it.commits));
+        }
+        Ok(commits)
     }
 
     /// The last claim on `offer` up to `height` that its group keeps. Nothing signed names an ended

@@ -87,9 +87,9 @@ impl Client {
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        let (own, name) = (trader.clone(), name_of_order((trader, group, client_id)));
+        let name = name_of_order((trader, group, client_id));
         self.tell(move |hub| {
-            let tries = hub.tries.under(&own, group, client_id);
+            let tries = hub.tries.under_way(&name).map(|it| it.0).collect();
             hub.tries.withdrawals.begin(name, tries);
         });
         let result = self.act_in_time(trader, action.clone(), options).await;

@@ -983,6 +983,16 @@ fn a_cancel_behind_a_replacement_that_is_then_rejected_ends_the_order() {
 }
 
 #[test]
+fn two_replacements_that_move_quotes_past_each_other_go_together() {
+    let (mut rig, _) = Rig::resting();
+    let [bid] = rig.ask(&order("bid", 1, "1", 59)).sign(QUOTE);
+    rig.receipt(&bid, 10).expect(&["150=0|11=bid"]);
+    rig.ask(&format!("35=G|41=bid|{}", terms("up", 1, "1", 64)));
+    let [_] = rig.ask(&replace("away", "a", "1", 65)).sign(QUOTE);
+    let [_] = rig.sign(BASE);
+}
+
+#[test]
 fn a_replacement_waits_for_an_earlier_order_that_crosses_its_old_price() {
     let (mut rig, ask) = Rig::resting();
     let [bid] = rig.ask(&order("bid", 1, "1", 60)).ask(&replace("away", "a", "1", 65)).sign(QUOTE);

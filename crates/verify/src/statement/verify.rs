@@ -309,7 +309,9 @@ pub(crate) fn verify_vouched(
         compare(layout)?;
         // A file's own word for its age counts for nothing. From format 5 changes name their requests.
         let mut commits = statement.assets.iter().flat_map(|part| &part.commits);
-        if commits.any(|it| !it.change.requests.is_empty()) {
+        let has_doubts = statement.assets.iter().any(|part| !statement.in_doubt(part).is_empty());
+        if commits.any(|it| !it.change.requests.is_empty()) || has_doubts && layout != Layout::Third
+        {
             return Err(StatementError::OlderLayout);
         }
     }

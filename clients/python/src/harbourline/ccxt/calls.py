@@ -388,26 +388,26 @@ class Calls(Connection):
             changes["fee"] = self.settings.fee
         client, name = self._signer, changes.get("client_id")
 
-        async def edited_price(market: Market) -> Any:
-            """With no side given, the order's own says which way is in its owner's favour."""
-            own_side, above = side, rounded(market.price, price, up=True)
-            if side is None and (id or name) and above != rounded(market.price, price):
-                read = client.fetch_order(id) if id else client.fetch_open_order(str(name), symbol)
-                own_side = (await read).side
-            return above if own_side == "sell" else rounded(market.price, price)
-
         async def edit(market: Market) -> Any:
             size = None if amount is None else rounded(market.size, amount)
-            limit = None if price is None else await edited_price(market)
-            terms = market.key, type, side, size, limit
+            down, up = (
+                None if price is None else rounded(market.price, price, up=it)
+                for it in (False, True)
+            )
             if id:
-                return await client.edit_order(id, *terms, **changes)
+                # The order's own side says which way is in its owner's favour.
+                own_side = side or (up != down and (await client.fetch_order(id)).side)
+                limit = up if own_side == "sell" else down
+                return await client.edit_order(id, market.key, type, side, size, limit, **changes)
             if name is None:
                 raise ccxt.ArgumentsRequired(_NEEDS_AN_ID)
+            own_side = side or await self._named_edits.side_of(name, market)
+            limit = up if own_side == "sell" else down
+            terms = market.key, type, own_side, size, limit
             under = partial(self._edit_under, terms, changes)
             if own is not None:
-                return await self._named_edits.run_once(name, market, side, str(own), under)
-            return await self._named_edits.run(name, market, side, (size, limit, changes), under)
+                return await self._named_edits.run_once(name, market, own_side, str(own), under)
+            return await self._named_edits.run(name, market, own_side, (size, limit, changes), under)
 
         editing = self._by_present_steps(symbol, edit)
         return self._orders([await (editing if id else self._by_name(name, editing))])[0]

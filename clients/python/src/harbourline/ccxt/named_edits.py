@@ -70,6 +70,20 @@ class NamedEdits:
         self._client = client
         self._unanswered = Unanswered(client.network.id, client.account, key.public)
 
+    async def side_of(self, name: str, market: Market) -> Any:
+        """The side of the last order to have that client id."""
+        with suppress(OrderNotFound):
+            return (await self._client.fetch_open_order(name, market.symbol)).side
+        sides = "buy", "sell"
+        holders = await asyncio.gather(*(self.holder(name, market, it, bars=True) for it in sides))
+        held = [side for side, holder in zip(sides, holders, strict=True) if holder]
+        if not held:
+            raise _none_open(name)
+        if len(held) > 1:
+            why = f"a bid and an ask have had the client id {name!r}, and this may be a repeat"
+            raise MayHaveRun(str(holders[0]), f"{why}; give the side")
+        return held[0]
+
     async def run(
         self,
         name: str,
@@ -108,7 +122,11 @@ class NamedEdits:
             with suppress(OrderNotFound):
                 old, resting = await self._find(name, market, side)
         except Unavailable as error:
-            await self._client._unless_under_way(own, error)
+            # That this try has sent nothing says nothing of an earlier one.
+            if id := await self._client._reads.fetchTryUnderWay(
+                {"clientId": own, "market": market.key, "isEdit": True}
+            ):
+                raise OutcomeUnknown(id, f"{id} may have run, or may yet: {error}") from error
             raise
         try:
             if resting:
