@@ -946,7 +946,7 @@ components:
           type: string
           enum: [malformed, private, bad_pass, bad_signature, bad_amount, unknown_asset, unknown_market, wrong_group, not_found,
             method_not_allowed, too_large, too_slow, rate_limited, too_many_subscriptions, resume_too_old,
-            overloaded, disk_full, catching_up, unavailable, history_away, timeout, group_unreachable, in_doubt, conflict, stale_locks, forgotten, retry_too_old, upgrade, not_upgraded]
+            overloaded, disk_full, catching_up, unavailable, history_away, timeout, group_unreachable, in_doubt, conflict, stale_locks, forgotten, retry_too_old, upgrade]
         message: {type: string, description: For people. It may change.}
     Reason:
       description: Why the ledger refused an action or a claim.

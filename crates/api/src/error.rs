@@ -40,7 +40,6 @@ pub enum Code {
     Upgrade,
     Private,
     BadPass,
-    NotUpgraded,
 }
 
 /// Why a call failed.
@@ -71,7 +70,7 @@ impl Code {
             Private | BadPass => StatusCode::FORBIDDEN,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             TooSlow => StatusCode::REQUEST_TIMEOUT,
-            Conflict | StaleLocks | RetryTooOld | NotUpgraded => StatusCode::CONFLICT,
+            Conflict | StaleLocks | RetryTooOld => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             RateLimited | TooManySubscriptions => StatusCode::TOO_MANY_REQUESTS,
             Overloaded | DiskFull | CatchingUp | Unavailable | HistoryAway => {
@@ -129,7 +128,6 @@ impl From<SubmitError> for Error {
             SubmitError::TooManyPending => Code::Overloaded,
             SubmitError::Malformed => Code::Malformed,
             SubmitError::StaleLocks => Code::StaleLocks,
-            SubmitError::NotUpgraded => Code::NotUpgraded,
             SubmitError::HeldBack | SubmitError::TakenBack => Code::Unavailable,
             // Either of the two may be the one that runs, so this is no `conflict`.
             SubmitError::Duplicate => {
@@ -184,7 +182,6 @@ impl From<Unserved> for Error {
         let reason = match error {
             Unserved::Rejected(reason) => reason,
             Unserved::CalledPrivate => Reason::Private,
-            Unserved::NotUpgraded => return Code::NotUpgraded.because(error),
             Unserved::Away => return Code::HistoryAway.because(error),
             Unserved::NoSuchHistory => {
                 return Code::NotFound

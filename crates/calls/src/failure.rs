@@ -53,9 +53,6 @@ impl Code {
 }
 
 impl Failure {
-    /// The `reason` of a call that a group or broker of an earlier format would not know.
-    pub const NOT_UPGRADED: &str = "not_upgraded";
-
     /// The `reason` of `private` if some of the brokers have not said so.
     pub const UNCONFIRMED: &str = "unconfirmed";
 
@@ -114,9 +111,6 @@ impl From<Error> for Failure {
             Error::Invalid(SubmitError::Malformed)
             | Error::Unknown(_)
             | Error::TwoOrders { .. } => plain(Code::BadRequest),
-            Error::Invalid(SubmitError::NotUpgraded) => {
-                Failure { reason: Some(Failure::NOT_UPGRADED.into()), ..plain(Code::NotSent) }
-            }
             Error::Invalid(_)
             | Error::NotSent(_)
             | Error::GroupUnreachable { .. }

@@ -197,8 +197,6 @@ pub enum SubmitError {
     HeldBack,
     #[error("a call that came later has taken back its client id, so this was not sent")]
     TakenBack,
-    #[error("{}", Unserved::NotUpgraded)]
-    NotUpgraded,
 }
 
 /// Names a read, a fetch or a seal that is passed on.
@@ -271,9 +269,6 @@ pub enum Outcome {
     /// It was never signed, since brokers had no room for it. They say that its group is `Overloaded`
     /// or `GroupUnreachable`. Or else, as `BadSignature`, its [`Signer`] failed. That shows nothing of an earlier try under the same id or client id.
     NotSent(Reason),
-    /// This client has not sent it, since its group or the only brokers seem to run a format that does
-    /// not know it or an action before it. That shows nothing of a copy that another has sent.
-    NotUpgraded,
 }
 
 /// Why an action has no outcome yet. In no case is it safe to sign anew.
@@ -311,10 +306,6 @@ pub enum Unserved {
         "only a member that is away may keep that part of history; try again once it is back or replaced"
     )]
     Away,
-    #[error(
-        "this was not sent, since its group or broker has yet to upgrade to a format that knows it"
-    )]
-    NotUpgraded,
     /// Only a client that has its brokers by URL says this. Those that answered may all be liars.
     #[error(
         "some brokers call it private, and the others have not answered; try again once they do"

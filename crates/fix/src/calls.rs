@@ -147,7 +147,7 @@ impl Line {
             .collect();
         let mut has_looked = false;
         while !open.is_empty() {
-            let (mut answers, is_first_copy) = (JoinSet::new(), author.is_some());
+            let mut answers = JoinSet::new();
             let options = options_for(&request.request);
             match self.client.send_signed_by(author.take(), request.clone(), options).await {
                 Ok(sent) => sent.into_iter().for_each(|sent| {
@@ -161,7 +161,7 @@ impl Line {
                 tokio::select! {
                     answer = answers.join_next() => {
                         let Some(Ok((id, result))) = answer else { break };
-                        if let Some(outcome) = certain(result, is_first_copy) && let Some(step) = open.remove(&id) {
+                        if let Some(outcome) = certain(result) && let Some(step) = open.remove(&id) {
                             if is_delisted(&outcome) && !std::mem::replace(&mut has_looked, true) {
                                 // It may be signed again, so nothing must follow it as if it had run.
                                 probe.abort_all();
@@ -239,14 +239,13 @@ fn is_delisted(outcome: &Outcome) -> bool {
 }
 
 /// `None` if the action may have run, or may yet.
-fn certain(result: Result<Answer, Error>, is_first_copy: bool) -> Option<Outcome> {
+fn certain(result: Result<Answer, Error>) -> Option<Outcome> {
     let error = match result {
         Ok(answer) => return Some(Ok(answer.facts.effect)),
         Err(error) => error,
     };
     let kind = match error {
         Error::Invalid(SubmitError::Duplicate | SubmitError::TooManyPending) => return None,
-        Error::Invalid(SubmitError::NotUpgraded) if !is_first_copy => return None,
         Error::Invalid(_) => FailureKind::Invalid,
         Error::Refused { reason, .. } => FailureKind::Refused(reason),
         Error::NeverRan { .. } => FailureKind::Lost,

@@ -1,9 +1,9 @@
 //! The first format that can decode what a client sends (V7).
 //!
-//! An older peer drops the whole frame, so nothing newer than its rules may be sent to it or through
-//! it. The matches here are exhaustive, so that each new variant must name its format.
+//! An older program passes over a request in history that it cannot decode, so it is not served one.
+//! The matches here are exhaustive, so that each new variant must name its format.
 
-use crate::{Action, Extra, Extract, Form, Query, Request, Rules};
+use crate::{Action, Extra, Extract, Form, Request, Rules};
 
 /// Stands for every format up to this one, since no program still talks to an earlier one.
 const SIXTH: Rules = Rules(6);
@@ -57,31 +57,6 @@ impl Extra {
     }
 }
 
-impl Query {
-    pub fn first_rules(&self) -> Rules {
-        match self {
-            Query::Health
-            | Query::Balances(_)
-            | Query::Fate(_)
-            | Query::OpenOrders { .. }
-            | Query::Book { .. }
-            | Query::Holdings(_)
-            | Query::Orders { .. }
-            | Query::Handovers(_)
-            | Query::Header(_)
-            | Query::Keys(_)
-            | Query::Locks
-            | Query::ViewingKeys(_)
-            | Query::Watermark(_)
-            | Query::Grants(_)
-            | Query::Listings
-            | Query::Newcomer(_)
-            | Query::Candles(_)
-            | Query::Ticker(_) => SIXTH,
-        }
-    }
-}
-
 impl Request {
     pub fn first_rules(&self) -> Rules {
         let form = match self.form {
@@ -91,35 +66,5 @@ impl Request {
         actions
             .chain(self.extras.iter().map(|(_, extra)| extra.first_rules()))
             .fold(form, Rules::max)
-    }
-
-    /// Whether it is too new for the format before even without its optional marks.
-    pub fn needs_newest_format(&self) -> bool {
-        let needed = self.extras.iter().filter(|(_, extra)| !extra.is_optional());
-        let actions = self.actions.iter().map(|(_, action)| action.first_rules());
-        actions
-            .chain(needed.map(|(_, extra)| extra.first_rules()))
-            .any(|rules| rules >= Rules::NEWEST)
-    }
-
-    /// What can be signed in its place for the format before, with each action's id as it was.
-    ///
-    /// If an action is too new, only those that take something back are left. Any other may rest on it,
-    /// as an order does on its switch.
-    pub fn for_previous_format(&self) -> Request {
-        let needed = |at| self.extras_of(at).iter().filter(|extra| !extra.is_optional());
-        let is_known = |(at, (_, action)): &(usize, &(u64, Action))| {
-            needed(*at).map(Extra::first_rules).fold(action.first_rules(), Rules::max)
-                < Rules::NEWEST
-        };
-        let is_whole = self.actions.iter().enumerate().all(|it| is_known(&it));
-        let (actions, extras) = (Vec::new(), Default::default());
-        let mut older = Request { actions, extras, cover: None, ..self.clone() };
-        for (at, (number, action)) in self.actions.iter().enumerate().filter(is_known) {
-            if is_whole || action.is_protective() {
-                older.push(*number, action.clone(), needed(at).cloned());
-            }
-        }
-        older
     }
 }

@@ -151,9 +151,6 @@ pub async fn submit(
     let (sent, traced) = posted.send(app, &caller, options).await?;
     let outcomes = sent.into_iter().map(|sent| sent.explained_from(explain_at));
     let mut outcomes = join_all(outcomes.map(|sent| Outcome::wait(app, sent, deadline))).await;
-    if !outcomes.is_empty() && outcomes.iter().all(Outcome::is_too_new) {
-        return Err(harbourline_client::SubmitError::NotUpgraded.into());
-    }
     for outcome in outcomes.iter_mut().filter(|_| is_readable) {
         outcome.await_own_offers(app, deadline).await;
     }

@@ -54,11 +54,6 @@ impl Outcome {
         }
     }
 
-    /// Whether it was not passed on, since some group's format is too old for its request (V7).
-    pub fn is_too_new(&self) -> bool {
-        matches!(self.ended, Err(Failure::Invalid(harbourline_client::SubmitError::NotUpgraded)))
-    }
-
     pub fn are_light(all: &[Outcome]) -> bool {
         let answers = all.iter().flat_map(|outcome| outcome.ended.iter().chain(&outcome.first));
         answers.map(|answer| answer.facts.trades.len()).sum::<usize>() <= FEW_TRADES

@@ -104,4 +104,10 @@ impl Core {
         }
         goes_on
     }
+
+    fn put_off(&mut self, number: u64, wait: Micros) {
+        let due = self.now.monotonic + wait;
+        self.jobs.table.entry(number).and_modify(|job| job.wait = Wait::Until(due));
+        self.jobs.timers.push(std::cmp::Reverse((due, number)));
+    }
 }

@@ -90,7 +90,7 @@ impl Core {
             _ => self.pool.next_choice((job.preferred, Some(job.group)), &tried),
         };
         let Some(peer) = choice else { return false };
-        if self.is_too_new(number, peer) || self.jobs.is_waiting(number, Wait::Signature) {
+        if self.jobs.is_waiting(number, Wait::Signature) {
             return true;
         }
         follows.into_iter().for_each(|topic| self.note_opening(topic, peer));

@@ -98,7 +98,7 @@ impl Core {
             let is_new = |(peer, it): &(_, &Broker)| it.is_connected() && !brokers.contains(peer);
             let Some((peer, _)) = self.pool.iter().find(is_new) else { return };
             brokers.push(peer);
-            self.formats.note_asked(peer, self.now.monotonic);
+            self.formats.note_asked(peer);
             self.pool.send(peer, ClientMessage::Locks);
         }
     }

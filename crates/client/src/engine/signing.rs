@@ -144,8 +144,7 @@ impl Core {
     fn drop_request(&mut self, number: u64) {
         let Some(job) = self.jobs.remove(number) else { return };
         let Work::Request { open, .. } = job.work else { return };
-        // One that is signed anew for an older format may have gone before, so its wait just runs out.
-        for id in open.into_iter().filter(|_| job.sends == 0) {
+        for id in open {
             self.finish(id, Outcome::NotSent(Reason::BadSignature));
         }
     }

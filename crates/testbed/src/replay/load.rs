@@ -275,7 +275,6 @@ impl Sender<'_> {
                     client::Outcome::NotSent(reason) => {
                         return self.not_sent(id, tag, reason, now_us);
                     }
-                    client::Outcome::NotUpgraded => Some(Reason::Malformed),
                     client::Outcome::Forgotten if was_turned_away => Some(Reason::Overloaded),
                     // The client has no certified answer, so the action stays unanswered.
                     client::Outcome::Forgotten => {
