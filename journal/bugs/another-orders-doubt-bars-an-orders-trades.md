@@ -1,9 +1,15 @@
-# Another order's fill in doubt bars a read of an order's trades
+# Another order's fill in doubt barred a read of an order's trades
 
-**Open.** It came with [the naming of fills in doubt](reads-drop-the-fills-in-doubt.md). A tester found it with `reach8-another-markets-doubt-bars-an-orders-trades`.
+**Fixed.**
 
-**How it showed.** A maker's ask in BTC/EUR had a fill in doubt. Until the healing, `fetch_order_trades` of its ask in BTC/USD raised `Unavailable`, and said that this order might have traded in that fill.
+**Found by** a tester, with `reach8-another-markets-doubt-bars-an-orders-trades`.
 
-**Cause.** It fails on the doubts of the account's balance, and not on those of the order, which a read of its fate would name. No fix was tried.
+**How it showed.** A maker's ask in BTC/EUR had a fill in doubt. Until the healing, `fetch_order_trades` of its ask in BTC/USD raised `Unavailable`, and blamed that fill.
 
-**Test.** Python's `known_issue_it_bars_no_read_of_another_orders_trades`.
+**Cause.** It went by the doubts of the account's balance.
+
+**Fix.** An open order has none if its group certifies that no fill holds any of it, and that it has filled just what history shows.
+
+**Cost.** One more read, while the account has a fill in doubt.
+
+**Test.** Python's `test_it_bars_no_read_of_another_orders_trades`.

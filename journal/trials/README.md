@@ -227,4 +227,6 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 
 `appeals-by-group-time.patch` counts the latest time of an appeal in group time, and brings it forward. One run showed no gain ([the bug](../bugs/slow-sweeps-appeal-and-collapse.md)).
 
+`keep-to-listed-brokers.patch` stops a client from roaming beyond its list. A new client then cannot find a group whose members have all moved ([the bug](../bugs/client-turns-to-unlisted-brokers.md)).
+
 [finds/](finds/README.md) has the scripts with which testers showed bugs of format 8 and of release 0.7.0.

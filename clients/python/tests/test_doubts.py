@@ -125,9 +125,7 @@ async def test_a_statement_does_not_verify_without_it(
         run("verify", file, "--genesis", dev.genesis)
 
 
-async def test_it_bars_no_read_of_another_orders_trades(
-    dev: Dev, trader: NewTrader
-) -> None:
+async def test_it_bars_no_read_of_another_orders_trades(dev: Dev, trader: NewTrader) -> None:
     maker, taker = await trader(), await trader()
     await maker.create_order(MARKET, "limit", "sell", 1, 1000)
     other = await maker.create_order(MARKET, "limit", "sell", "0.5", 5000)
@@ -138,10 +136,13 @@ async def test_it_bars_no_read_of_another_orders_trades(
 async def test_a_cancel_finds_its_groups_brokers_among_many_that_are_cut_off(
     dev: Dev, trader: NewTrader
 ) -> None:
-    maker = await trader([*dev.urls[4:], *dev.urls[4:10], *dev.urls[:2]])
-    ask = await maker.create_order(MARKET, "limit", "sell", 1, 90_000)
+    maker = await trader([*dev.urls, *dev.urls[4:8]])
+    asks = [await maker.create_order(MARKET, "limit", "sell", "0.1", 90_000) for _ in range(4)]
     inject(dev, BTC, filter={"deaf_to": OTHERS, "mute_to": OTHERS})
     try:
-        assert (await maker.cancel_order(ask.id)).id == ask.id
+        for ask in asks:
+            # This takes it to a broker on the far side.
+            await maker.fetch_open_orders()
+            assert (await maker.cancel_order(ask.id)).id == ask.id
     finally:
         inject(dev, BTC, filter={})

@@ -31,7 +31,12 @@ class Bot:
 
 @asynccontextmanager
 async def bot_of(
-    owner: hl.Client, dev: Dev, folder: Path, market: str = MARKET, url: str | None = None, most: str = "0.01"
+    owner: hl.Client,
+    dev: Dev,
+    folder: Path,
+    market: str = MARKET,
+    url: str | None = None,
+    most: str = "0.01",
 ) -> AsyncIterator[Bot]:
     (key := folder / "bot.key").touch(0o600)
     key.write_text(secret(owner))

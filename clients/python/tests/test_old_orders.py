@@ -1,5 +1,6 @@
 """A read of an order costs no more for all that its account has done since."""
 
+from dataclasses import replace
 from decimal import Decimal as D
 
 from conftest import NewTrader
@@ -29,7 +30,16 @@ async def test_old_orders_are_read_by_their_own_records(trader: NewTrader, liar:
         ids.append(ask.id)
     await taker.create_order(MARKET, "limit", "buy", "0.1", 900)
     sold = await maker.create_order(MARKET, "limit", "sell", "0.2", 900, time_in_force="IOC")
-    young = [await maker.fetch_order(it) for it in [*ids, sold.id]]
+    ids.append(sold.id)
+
+    async def read(client: hl.Client) -> list[hl.Order]:
+        """An open order comes with no trades, and with the time of its read."""
+        orders = [await client.fetch_order(it) for it in ids]
+        trades = tuple([it async for it in client.fetch_order_trades(orders[2])])
+        orders[2] = replace(orders[2], as_of=0, trades=trades)
+        return orders
+
+    young = await read(maker)
     assert [(it.status, it.filled) for it in young] == [
         ("closed", D("0.3")),
         ("canceled", D("0.1")),
@@ -43,7 +53,7 @@ async def test_old_orders_are_read_by_their_own_records(trader: NewTrader, liar:
             for _ in range(pages * PAGE):
                 await maker.transfer("BTC", "0.00001", payee)
             liar.seen.clear()
-            assert [await reader.fetch_order(it.id) for it in young] == young
+            assert await read(reader) == young
             costs.append(cost(liar))
         print(costs)
         assert costs[1][1] < costs[0][1] + PAGE
@@ -58,4 +68,4 @@ async def test_old_orders_are_read_by_their_own_records(trader: NewTrader, liar:
                 return shows(message) if is_search else honest(message)
 
             liar.lie = lie
-            assert [await reader.fetch_order(it.id) for it in young] == young
+            assert await read(reader) == young

@@ -105,3 +105,4 @@ async def test_a_market_order_whose_book_stalls_holds_up_no_other_market(
     orders = [hl.OrderRequest(MARKET, "buy", 1), hl.OrderRequest("GOLD/EUR", "buy", 1, 10)]
     told = await asyncio.wait_for(client.create_orders(orders), 30)
     assert [type(it) for it in told] == [hl.Unavailable, hl.Order]
+    assert "within a second" in str(told[0])

@@ -72,7 +72,7 @@ export interface Calls {
   /** The id of the action that holds a client id, in the asset that this side gives. */
   fetchHolder(params: HolderQuery): Promise<string | null>;
   /** An action that this client has signed under a client id, and that has no outcome yet. */
-  fetchTryUnderWay(params: OfClientId): Promise<string | null>;
+  fetchTryUnderWay(params: OfTry): Promise<string | null>;
   /** The order that this one was signed to replace. */
   fetchReplaced(params: ById): Promise<string | null>;
   fetchOrders(params: OrderQuery): Promise<Orders>;
@@ -632,9 +632,11 @@ export type OfAction = { id: string,
 /**
  * The account that it was signed for. Without it, another client cannot tell that an old action never ran.
  */
-account?: string, };
-
-export type OfClientId = { clientId: string, };
+account?: string,
+/**
+ * Speaks of this one try, for a program that knows all the tries under its client id.
+ */
+byItself?: boolean, };
 
 export type OfKey = { key: string,
 /**
@@ -651,6 +653,8 @@ market?: string,
  * Gives an open order at once, and so without its trades.
  */
 quick?: boolean, };
+
+export type OfTry = { clientId: string, market: string, isEdit: boolean, };
 
 export type OpenQuery = {
 /**
@@ -738,7 +742,7 @@ fullSize?: boolean, timeInForce?: TimeInForce, expiresAt?: number, withoutExpiry
  */
 clientId?: string, firstTried?: number,
 /**
- * The old order's client id, which then means the new one. In a group of format 6 it does not.
+ * The old order's client id, which then means the new one.
  */
 inherits?: string, quote?: boolean, };
 

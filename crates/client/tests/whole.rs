@@ -52,11 +52,10 @@ async fn trades_history_and_statements_name_the_fills_in_doubt() {
 
     let (csv, note) = (statement_file(client).await, "leaves out fills in doubt: 0-77; otherwise ");
     assert!(csv.contains(note), "{csv}");
-    // Format 3 wrote no such note.
-    for text in [csv.clone(), csv.replace(note, "")] {
-        let statement = verified(client, &text);
-        assert_eq!(statement.in_doubt(&statement.assets[0]), [UNDECIDED]);
-    }
+    let statement = verified(client, &csv);
+    assert_eq!(statement.in_doubt(&statement.assets[0]), [UNDECIDED]);
+    let cut = statement::verify(client.genesis(), csv.replace(note, "").as_bytes());
+    assert!(matches!(cut, Err(statement::StatementError::OlderLayout)));
     let altered = csv.replace("doubt: 0-77", "doubt: 0-78");
     assert!(statement::verify(client.genesis(), altered.as_bytes()).is_err());
 }

@@ -430,9 +430,7 @@ class Nothing(TypedDict):
 class OfAction(TypedDict):
     id: str
     account: NotRequired[str | None]
-
-class OfClientId(TypedDict):
-    clientId: str
+    byItself: NotRequired[bool | None]
 
 class OfKey(TypedDict):
     key: str
@@ -442,6 +440,11 @@ class OfOrder(TypedDict):
     id: str
     market: NotRequired[str | None]
     quick: NotRequired[bool | None]
+
+class OfTry(TypedDict):
+    clientId: str
+    market: str
+    isEdit: bool
 
 class OpenQuery(TypedDict):
     market: NotRequired[str | None]
@@ -903,7 +906,7 @@ class Calls(Protocol):
     async def fetchOrder(self, params: OfOrder, /) -> Order: ...
     async def fetchOrderByClientId(self, params: ByClientId, /) -> Order: ...
     async def fetchHolder(self, params: HolderQuery, /) -> str | None: ...
-    async def fetchTryUnderWay(self, params: OfClientId, /) -> str | None: ...
+    async def fetchTryUnderWay(self, params: OfTry, /) -> str | None: ...
     async def fetchReplaced(self, params: ById, /) -> str | None: ...
     async def fetchOrders(self, params: OrderQuery, /) -> Orders: ...
     async def fetchOpenOrder(self, params: ByClientId, /) -> Order | None: ...

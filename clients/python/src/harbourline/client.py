@@ -17,7 +17,6 @@ from .errors import (
     CancelFailed,
     HarbourlineError,
     OrderNotFound,
-    OutcomeUnknown,
     Refused,
 )
 from .keys import Key

@@ -987,6 +987,7 @@ fn two_replacements_that_move_quotes_past_each_other_go_together() {
     let (mut rig, _) = Rig::resting();
     let [bid] = rig.ask(&order("bid", 1, "1", 59)).sign(QUOTE);
     rig.receipt(&bid, 10).expect(&["150=0|11=bid"]);
+    rig.trading.funds.free.extend([(BASE, 1 << 60), (QUOTE, 1 << 60)]);
     rig.ask(&format!("35=G|41=bid|{}", terms("up", 1, "1", 64)));
     let [_] = rig.ask(&replace("away", "a", "1", 65)).sign(QUOTE);
     let [_] = rig.sign(BASE);

@@ -407,7 +407,9 @@ class Calls(Connection):
             under = partial(self._edit_under, terms, changes)
             if own is not None:
                 return await self._named_edits.run_once(name, market, own_side, str(own), under)
-            return await self._named_edits.run(name, market, own_side, (size, limit, changes), under)
+            return await self._named_edits.run(
+                name, market, own_side, (size, limit, changes), under
+            )
 
         editing = self._by_present_steps(symbol, edit)
         return self._orders([await (editing if id else self._by_name(name, editing))])[0]
