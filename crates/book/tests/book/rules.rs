@@ -471,3 +471,17 @@ fn a_sweep_of_several_books_gives_up_its_place_for_lots_that_it_had_not_marked()
     events.extend(rig.pass(0));
     assert_eq!(trades(&events), [(5, 2, 5)]);
 }
+
+#[test]
+#[should_panic(expected = "it is ahead of a bid that has gone past it")]
+fn known_issue_an_order_that_waits_as_its_book_goes_down_has_no_turn_ahead_of_a_trade() {
+    let mut rig = book_of(&[order(1, 1, (Buy, 99, 1)), order(2, 2, (Sell, 101, 1))]);
+    rig.place(order(5, 5, (Sell, 110, 1)));
+    rig.enter(Sell, &replace(5, order(6, 5, (Sell, 99, 1))), 1);
+    rig.place(Placing { date: 1, ..order(3, 3, (Sell, 99, 2)) });
+    rig.now = 50;
+    assert_eq!(trades(&rig.place(order(4, 4, (Buy, 101, 2)))), [(4, 2, 1)]);
+    rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
+    let events = rig.call(|book, now| book.set_down(None, now));
+    assert!(!trades(&events).contains(&(4, 3, 1)), "it is ahead of a bid that has gone past it");
+}
