@@ -36,6 +36,7 @@ It cannot see an order that passes lots which are later cancelled, or a false re
 |---|---|
 | Before | 12 of 2,000 |
 | With the first two rules above, and [F9](1721-later-fills-fail-too.md) | 10 of 4,000 |
+| As it is, on fresh seeds from 2,000,000 | 110 of 100,002, and one that the audit fails |
 
 It found these, beside what was known:
 
@@ -51,3 +52,10 @@ The test lets a race go unexplained only if the keeper's own moves show one of t
 
 1. A claim settled past a keeper's fill that then failed ([1721](1721-later-fills-fail-too.md#what-is-left)).
 2. A bid was on its way in a cut, and a sale settled meanwhile. The book then goes down, and the bid has its date, so that it is ahead of an ask which was ahead of that sale. No answered order is passed, but no single order of the three explains it. To date such a bid by its answer would let any member get in ahead of it for 2 s.
+
+Those two were 106 of the 110. The test does not excuse the other four, which lie outside its usual seeds:
+
+- In races 2,001,800, 2,014,472 and 2,071,688 [an order waited in the line as its book went down](bugs/order-that-waits-as-its-book-goes-down.md).
+- In race 2,094,390 a sale's fill came back short, since a bid had been ended alone. A later take had meanwhile had the lot that the sale would have gone on to.
+
+In race 2,026,169 [the audit fails an honest history](bugs/audit-misses-a-stop-in-a-cut.md).
