@@ -28,6 +28,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: harbourline_down{job="harbourline", instance="btc"}
+        values: 0 1x40
+    alert_rule_test:
+      - alertname: MemberDown
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { job: harbourline, instance: btc, severity: warn }
+            exp_annotations:
+              summary: "btc has to do without a member of its group, which cannot survive another fault. `harbourline status` names it. Call its operator."
+
+  - interval: 1m
+    input_series:
       - series: harbourline_in_doubt{job="harbourline", instance="btc"}
         values: 0 3x40
     alert_rule_test:
@@ -150,6 +162,7 @@ tests:
     input_series:
       - { series: 'up{job="harbourline"}', values: 1x40 }
       - { series: 'harbourline_group_answers{job="harbourline"}', values: 1x40 }
+      - { series: 'harbourline_down{job="harbourline"}', values: 0x40 }
       - { series: 'harbourline_in_doubt{job="harbourline"}', values: 0x40 }
       - { series: 'harbourline_liars{job="harbourline"}', values: 0x40 }
       - { series: 'harbourline_disk{job="harbourline", name="is_short"}', values: 0x40 }

@@ -8,6 +8,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Start it. Its group cannot survive another fault."
 
+      - alert: MemberDown
+        expr: harbourline_down > 0
+        for: 2m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }} has to do without a member of its group, which cannot survive another fault. `harbourline status` names it. Call its operator."
+
       - alert: GroupDown
         expr: harbourline_group_answers == 0
         for: 30s

@@ -1,6 +1,6 @@
 # A member that staged another time stays behind
 
-**Open,** in the released program of format 6. It was seen once, in Python's tests, with no log. The cause is from reading.
+**Obsolete.** It lay in the released program of format 6, and a network of that format now upgrades with a stop. It was seen once, in Python's tests, with no log. The cause is from reading.
 
 **How it showed.** Three members staged a past time, and the fourth a time in 2100. The three upgraded. The fourth had exported its rows, but had no signed export two minutes later.
 

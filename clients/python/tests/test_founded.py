@@ -91,16 +91,18 @@ class Founded(Dev):
     def stage(self, members: list[Path]) -> None:
         """A group switches as soon as three name a past time, so its fourth gets ready first."""
 
-        def name(member: Path, year: int, check: bool = True) -> None:
-            staging = "--program", BINARY, "--at", f"{year}-01-01T00:00:00Z"
-            run("member", "upgrade", *staging, "--config", member / "node.toml", check=check)
+        def name(member: Path, year: int, may_be_late: bool = False) -> None:
+            command = [BINARY, "member", "upgrade", "--program", BINARY]
+            command += ["--at", f"{year}-01-01T00:00:00Z", "--config", str(member / "node.toml")]
+            done = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert not done.returncode or (may_be_late and "already upgraded" in done.stderr), done
 
         fourths = members[3::4]
         for member in fourths:
             name(member, 2100)
         for member in members:
             # A fourth may have followed its group by now, and then refuses.
-            name(member, 2020, check=member not in fourths)
+            name(member, 2020, may_be_late=member in fourths)
 
     def upgrade(self) -> None:
         self.stage(self.members)

@@ -52,8 +52,7 @@ def stop_for_the_test(dev: Founded, members: list[Path], stack: ExitStack) -> No
     stack.callback(dev.start, members)
 
 
-@known("a bond follows all that is outside the reserve")
-async def test_known_issue_withdrawals_go_on_after_a_leaked_reserve_is_moved(
+async def test_withdrawals_go_on_after_a_leaked_reserve_is_moved(
     dev: Founded, trader: NewTrader, tmp_path: Path
 ) -> None:
     customer, successor, key = await trader(), hl.Key.generate().public, tmp_path / "reserve.key"
@@ -63,13 +62,10 @@ async def test_known_issue_withdrawals_go_on_after_a_leaked_reserve_is_moved(
     run("transfer", "EUR", UNISSUED, successor, "--key", key, "--genesis", dev.genesis)
     for _ in range(15):
         payments = (customer.transfer("EUR", 15, successor, memo="payout") for _ in range(20))
-        for result in await asyncio.gather(*payments, return_exceptions=True):
-            if isinstance(result, hl.Refused) and result.reason == "too_small":
-                raise Shown(result)
+        await asyncio.gather(*payments)
 
 
-@known("only running members' words are counted")
-def test_known_issue_a_dead_members_successor_names_its_auditor(
+def test_a_dead_members_successor_names_its_auditor(
     dev: Founded, tmp_path: Path, stack: ExitStack
 ) -> None:
     def is_named_by(new: Path) -> bool:
@@ -81,8 +77,23 @@ def test_known_issue_a_dead_members_successor_names_its_auditor(
     seat = [it["firm"] for it in members].index(dev.members[0].name)
     assert any(is_named_by(tmp_path / f"control-{attempt}") for attempt in range(10))
     stop_for_the_test(dev, dev.members[:1], stack)
-    if not is_named_by(tmp_path / "new"):
-        raise Shown
+    assert is_named_by(tmp_path / "new")
+
+
+@pytest.mark.parametrize("mate", [4, 5, 7])
+async def test_a_members_metrics_show_that_a_mate_is_down_until_it_is_back(
+    dev: Founded, mate: int
+) -> None:
+    async def until_down(count: int) -> None:
+        async with asyncio.timeout(60):
+            while f"harbourline_down {count}" not in (await metrics(dev)).splitlines():  # noqa: ASYNC110
+                await asyncio.sleep(0.5)
+
+    await until_down(0)
+    with ExitStack() as stack:
+        stop_for_the_test(dev, [dev.members[mate]], stack)
+        await until_down(1)
+    await until_down(0)
 
 
 async def test_a_member_of_a_group_that_is_down_blames_no_other(
@@ -135,16 +146,27 @@ async def test_known_issue_a_settled_fill_has_its_certificate_while_its_other_gr
                 raise Shown from error
 
 
-@known("its error is a plain timeout")
-def test_known_issue_a_read_of_a_book_names_the_group_that_is_down(
-    dev: Founded, stack: ExitStack
+def test_a_command_that_reads_names_the_group_that_is_down(
+    dev: Founded, tmp_path: Path, stack: ExitStack
 ) -> None:
+    def error_of(*words: object) -> str:
+        command = [BINARY, *map(str, words), "--genesis", str(dev.genesis)]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert done.returncode == 1
+        return done.stderr
+
+    audit = "audit", "--from", dev.urls[6], "--asset", "BTC"
+    assert "--key" in (error := error_of(*audit))
+    assert "opening" not in error
     stop_for_the_test(dev, dev.members[:2], stack)
-    command = [BINARY, "book", MARKET, "--genesis", str(dev.genesis), "--timeout", "3s"]
-    done = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert done.returncode == 1
-    if "BTC" not in done.stderr:
-        raise Shown(done.stderr)
+    assert "none reaches the BTC group" in error_of("book", MARKET, "--timeout", "3s")
+    statement = "statement", tmp_path / "it.csv", "--key", dev.key("carol"), "--asset", "BTC,EUR"
+    assert "none reaches the BTC group" in error_of(*statement, "--timeout", "3s")
+    key = tmp_path / "auditor.key"
+    key.touch(0o600)
+    key.write_text(bytes(AUDITOR._key).hex())
+    assert "no current answer from BTC" in (error := error_of(*audit, "--key", key))
+    assert "--opening" not in error
 
 
 @known("a client turns to any member")

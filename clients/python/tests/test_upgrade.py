@@ -1,6 +1,7 @@
 """A client that runs on while its network upgrades."""
 
 import asyncio
+import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -49,3 +50,12 @@ async def test_a_client_trades_before_and_after_an_upgrade(dev: Founded, trader:
     after = await taker.create_order(MARKET, "limit", "buy", 1, 500, time_in_force="FOK")
     assert before.filled == after.filled == 1
     await maker.create_order(MARKET, "limit", "buy", 1, 10)
+
+
+def test_staging_after_the_switch_says_that_it_is_done(dev: Founded) -> None:
+    if dev.program != BINARY:
+        dev.upgrade()
+    command = [BINARY, "member", "upgrade", "--program", BINARY, "--at", "2020-01-01T00:00:00Z"]
+    command += ["--config", str(dev.members[0] / "node.toml")]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (done.returncode, "already upgraded" in done.stderr) == (1, True), done.stderr

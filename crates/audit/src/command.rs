@@ -2,7 +2,7 @@
 
 use crate::{
     DiskHistory, GroupReport, Network, Promise, Report, Scope, Totals, Violation, audit,
-    disk::load_genesis,
+    disk::{give_opening, load_genesis},
     remote::{Broker, audit_url},
 };
 use anyhow::Context;
@@ -63,7 +63,9 @@ fn audit_assets(
     }
     let (scope, files) =
         (scope(&genesis, symbols)?, [&[dir.join(OPENING_FILE)], openings].concat());
-    let lacking = |_: &str| anyhow::bail!("{OPENING_FILE} has only another asset's");
+    let lacking = |symbol: &str| {
+        anyhow::bail!("{}: {OPENING_FILE} has only another asset's", give_opening(symbol))
+    };
     let (network, history) =
         (Network::gather(genesis, (&scope, &files), lacking)?, DiskHistory::new(dir));
     let mut report = audit(&network, &history, &[], &scope);

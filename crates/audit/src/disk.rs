@@ -28,6 +28,10 @@ pub(crate) fn load_genesis(path: &Path) -> anyhow::Result<Genesis> {
     Ok(Genesis::from_json(&fs::read_to_string(path).with_context(|| cannot_read(path))?)?)
 }
 
+pub(crate) fn give_opening(symbol: &str) -> String {
+    format!("give the opening balances of {symbol} with --opening")
+}
+
 impl Network {
     /// Takes the opening balances that `scope` needs from `files`, and any others from `fetch`, which
     /// is given an asset's symbol.
@@ -44,9 +48,9 @@ impl Network {
         let mut opening = Opening::default();
         for group in genesis.founders().filter(|group| scope.covers(*group)) {
             let symbol = &genesis[group].symbol;
-            let missing = || format!("give the opening balances of {symbol} with --opening");
+            let missing = || give_opening(symbol);
             if files.iter().all(|file| file.balances(group).is_none()) {
-                files.push(OpeningFile::read(&fetch(symbol).with_context(missing)?, &genesis)?);
+                files.push(OpeningFile::read(&fetch(symbol)?, &genesis)?);
             }
             let found = files.iter().position(|file| file.balances(group).is_some());
             match files.swap_remove(found.with_context(missing)?) {

@@ -30,6 +30,8 @@ const PASS_MS: Millis = LONGEST_PASS_MS / 2;
 const NOT_NAMED: &str =
     "that takes a --key which three custodians of the asset have named as an auditor";
 
+const UNAVAILABLE: &str = "the broker is too busy, or cannot reach a group that it needs";
+
 pub struct Broker {
     agent: ureq::Agent,
     url: String,
@@ -113,14 +115,17 @@ impl Broker {
         Ok(self)
     }
 
+    /// The broker first reads the asset's group, to learn whether the auditor may see them.
     pub fn opening(&self, symbol: &str) -> Result<Vec<u8>> {
-        let old = "on a network that was founded before format 3, opening balances come only whole, \
-            so every asset's custodians must have named the auditor";
-        let advise = |why: anyhow::Error| match why.root_cause().to_string() == NOT_NAMED {
-            true => anyhow!("{why:#}; {old}"),
-            false => why,
+        let old = "on a network that was founded before format 3, every asset's custodians must have \
+            named it, unless you give --opening";
+        let explain = |why: anyhow::Error| match why.root_cause().to_string().as_str() {
+            NOT_NAMED if self.pass.is_none() => anyhow!("cannot read {symbol}: {NOT_NAMED}"),
+            NOT_NAMED => anyhow!("cannot read {symbol}: {NOT_NAMED}; {old}"),
+            UNAVAILABLE => why.context(no_answer(symbol)),
+            _ => why.context(crate::disk::give_opening(symbol)),
         };
-        self.get("/v1/opening", &[("asset", symbol)]).map_err(advise)
+        self.get("/v1/opening", &[("asset", symbol)]).map_err(explain)
     }
 
     fn get(&self, path: &str, query: &[(&str, &str)]) -> Result<Vec<u8>> {
@@ -139,7 +144,7 @@ impl Broker {
             Ok(answer) if answer.status() != 200 => bail!("HTTP status {}", answer.status()),
             answer => Ok(Some(answer?.body_mut().with_config().limit(largest).read_to_vec()?)),
         };
-        let body = persist(attempt).and_then(|body| body.context("the broker is too busy"));
+        let body = persist(attempt).and_then(|body| body.context(UNAVAILABLE));
         body.with_context(|| format!("cannot read {url}"))
     }
 
@@ -422,10 +427,11 @@ pub fn audit_url(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use harbourline_types::fixture;
     use std::io::{BufRead, BufReader, Write};
 
     /// Why the opening balances cannot be read from a broker that answers with `status`.
-    fn failure_at(status: u16) -> String {
+    fn failure_at((status, has_key): (u16, bool)) -> String {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let server = std::thread::spawn(move || {
@@ -434,14 +440,19 @@ mod tests {
             write!(stream, "HTTP/1.1 {status} No\r\nContent-Length: 0\r\n\r\n").unwrap();
         });
         let agent = ureq::Agent::config_builder().proxy(None).build().into();
-        let failure = Broker { agent, url, pass: None }.opening("BTC").unwrap_err();
+        let (genesis, key) = (fixture::small_network(1, 1, 1).0, fixture::trader_key(0));
+        let scope = harbourline_types::Scope::of_secret(&Tag([0; 16]));
+        let leave = Leave { key: key.public(), account: None, broker: PeerId(0), until: 0, scope };
+        let pass = has_key.then(|| leave.sign(genesis.id(), &key, None));
+        let failure = Broker { agent, url, pass }.opening("BTC").unwrap_err();
         server.join().unwrap();
         format!("{failure:#}")
     }
 
     #[test]
     fn only_an_auditor_that_is_refused_is_advised_about_old_networks() {
-        let [refused, failed] = [403, 500].map(failure_at);
+        let [refused, failed, keyless] = [(403, true), (500, true), (403, false)].map(failure_at);
+        assert!(keyless.contains(NOT_NAMED) && !keyless.contains("opening"), "{keyless}");
         assert!(refused.contains(NOT_NAMED) && refused.contains("before format 3"), "{refused}");
         assert!(failed.contains("500") && !failed.contains("before format 3"), "{failed}");
     }

@@ -4,7 +4,7 @@
 use crate::network::Network;
 use crate::status::at_once;
 use anyhow::{Result, ensure};
-use harbourline_types::{Disclosure, GroupId, PeerId, QUORUM, Seat};
+use harbourline_types::{Disclosure, GroupId, PeerId, QUORUM, SEATS, Seat};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -24,7 +24,8 @@ fn allowed_by(least: usize, words: &[&Disclosure]) -> Disclosure {
     }
 }
 
-/// What is in force in `group`, by the word of its running members.
+/// What is in force in `group`, by the ledgers of two working members. Those still count the word of one that
+/// is down. Members of format 7 give only their own words.
 pub fn in_force(network: &mut Network, group: GroupId) -> Result<Disclosure> {
     loop {
         let members = Seat::ALL.map(|seat| network.member(PeerId::new(group, seat)).clone());
@@ -34,11 +35,21 @@ pub fn in_force(network: &mut Network, group: GroupId) -> Result<Disclosure> {
         if network.roster.epoch(group) > epoch {
             continue;
         }
-        let word =
-            |(member, report): (_, Option<_>)| Network::status_of(member, report?).ok()?.disclosure;
-        let words = Vec::from_iter(members.iter().zip(reports).filter_map(word));
+        let status = |(member, report): (_, Option<_>)| Network::status_of(member, report?).ok();
+        let all = Vec::from_iter(members.iter().zip(reports).filter_map(status));
+        let working = all.iter().filter(|status| status.working);
+        let ledgers = Vec::from_iter(working.filter_map(|it| it.disclosure_in_force.as_ref()));
+        if ledgers.len() >= QUORUM {
+            return Ok(allowed_by(BELIEVED, &ledgers));
+        }
+        let words = Vec::from_iter(all.iter().filter_map(|status| status.disclosure.as_ref()));
+        let (sure, possible) = (allowed_by(QUORUM, &words), allowed_by(BELIEVED, &words));
         ensure!(words.len() >= QUORUM, "fewer than {QUORUM} members say who they are");
-        return Ok(allowed_by(QUORUM, &Vec::from_iter(&words)));
+        ensure!(
+            words.len() == SEATS || sure == possible,
+            "they depend on the word of the member that does not answer; ask its operator"
+        );
+        return Ok(sure);
     }
 }
 

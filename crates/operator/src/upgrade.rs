@@ -1,7 +1,7 @@
 //! `harbourline member upgrade`: stages the next program, and the time to switch to it (V1).
 
 use crate::approve::{GAP, TIMEOUT};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use harbourline_node::{Config, admin, format_of_program};
 use harbourline_store::{Room, Upgrade, format_of};
 use harbourline_types::{AT_ONCE, Millis, Rules, SEATS};
@@ -27,7 +27,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<String> {
-    let data = Config::load(&args.config)?.data_dir;
+    let (data, program) = (Config::load(&args.config)?.data_dir, args.program.clone());
+    // The peer may have switched before, or at any step meanwhile.
+    stage(args, data.clone()).map_err(|error| {
+        match program.and_then(|it| format_of_program(&it).ok()) {
+            Some(its) if Upgrade::to(&data, its).is_signed() && format_of(&data) <= Some(its) => {
+                anyhow!("the group has already upgraded to format {its}")
+            }
+            _ => error,
+        }
+    })
+}
+
+fn stage(args: Args, data: PathBuf) -> Result<String> {
     let found = format_of(&data);
     let found = found.with_context(|| format!("no peer has run on {}", data.display()))?;
     let upgrade = Upgrade::after(&data, found);

@@ -6,6 +6,7 @@ mod files;
 mod keys;
 mod look;
 mod options;
+mod outage;
 mod page;
 mod pass;
 mod prepare;
@@ -134,6 +135,13 @@ fn run_until_signal(command: Command) -> anyhow::Result<()> {
 }
 
 async fn dispatch(command: Command) -> anyhow::Result<()> {
+    match run_command(command).await {
+        Err(error) => Err(outage::explain(error).await),
+        done => done,
+    }
+}
+
+async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Key(args) => args.run().await,
         Command::Markets(args) => args.run().await,

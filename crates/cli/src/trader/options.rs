@@ -116,6 +116,7 @@ impl Online {
         let genesis = self.offline.genesis()?;
         let config = self.route.config(&genesis, &self.offline.genesis)?;
         let client = Client::connect(genesis.clone(), config)?;
+        super::outage::note(&client);
         let reader = self.signer.reader(&genesis)?;
         let client = reader.map_or(client.clone(), |reader| client.reading_as(&reader));
         let client = self.timeout.map_or(client.clone(), |timeout| client.with_timeout(timeout));

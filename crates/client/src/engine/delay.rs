@@ -3,8 +3,8 @@
 use super::Core;
 use super::jobs::{Excuse, Job, Purpose, Work};
 use super::pace::MS;
-use crate::Delay;
-use harbourline_types::{ActionId, Micros, Reason, io::Now};
+use crate::{Delay, Ticket};
+use harbourline_types::{ActionId, GroupId, Micros, Reason, io::Now};
 
 /// A group that has been asked for this long, and has certified nothing, is out of reach. It is
 /// longer than any gap between two copies of a job.
@@ -46,6 +46,16 @@ impl Core {
             Some(_) if pending.is_in_doubt => Some(Delay::InDoubt),
             Some(job) => is_out_of_reach(job),
         }
+    }
+
+    /// The group that `ticket` waits for, and when that was first asked.
+    pub(crate) fn awaited_by(&self, ticket: Ticket) -> Option<(GroupId, Micros)> {
+        self.jobs.table.get(&ticket.0).map(|job| (job.group, job.first_sent))
+    }
+
+    /// Whether brokers answer, but have brought nothing new from `group` after that `time`.
+    pub(crate) fn is_silent_since(&self, group: GroupId, time: Micros) -> bool {
+        self.has_broker() && self.clocks[group.index()].advanced_at() <= time
     }
 
     /// Whether any broker is connected and ready.

@@ -23,9 +23,7 @@ keyed!(Bond, key: Key);
 impl Accounts {
     /// What the issuer still holds belongs to no trader, so it does not raise the bond.
     pub fn bond(&self, cx: &Context) -> Atoms {
-        let asset = &cx.genesis[cx.group];
-        let unissued = asset.reserve.map_or(0, |reserve| self.balance(&reserve).free);
-        limits::bond_for(asset.supply - unissued)
+        limits::bond_for(cx.genesis[cx.group].supply - self.unissued(cx))
     }
 
     /// Whether the account holds enough to tell it from a key that was made for nothing.

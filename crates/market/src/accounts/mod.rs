@@ -8,6 +8,7 @@ pub mod directory;
 pub mod dust;
 mod keys;
 mod opening;
+mod reserve;
 mod revoked;
 pub mod rights;
 mod rows;

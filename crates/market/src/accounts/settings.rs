@@ -43,6 +43,8 @@ pub struct Settings {
     pub passes_withdrawn: Option<harbourline_types::Withdrawal>,
     /// Whether it is a reserve that takes no more transfers (O7).
     pub is_closed: bool,
+    /// The account that has then taken its place.
+    pub heir: Option<super::AccountNo>,
     pub revoked: Revoked,
     pub spending: Spending,
 }

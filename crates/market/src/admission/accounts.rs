@@ -53,6 +53,9 @@ impl Exchange {
     /// Nothing undoes it, since a thief has the same key. It takes no bond, which the thief may have left no funds for.
     fn close_reserve(&mut self, party: Party, out: &mut Output) {
         let is_new = self.accounts.close(&party.owner);
+        if is_new {
+            self.accounts.look_for_heir(&self.cx);
+        }
         self.acknowledge(party, 0, out);
         self.accounts.note(party, Action::grant(party.owner, Rights::none()), is_new, out);
     }
@@ -132,7 +135,7 @@ impl Exchange {
         let payer = self.funded(&party.owner, amount)?;
         let is_dust = *to != party.owner && self.accounts.is_dust(&self.cx, to, amount);
         // A withdrawal that lost its payer could not be paid out, and a sum has no memo.
-        if is_dust && (memo.is_some() || self.cx.reserve() == Some(*to)) {
+        if is_dust && (memo.is_some() || self.accounts.takes_withdrawals(&self.cx, to)) {
             return Err(Reason::TooSmall);
         }
         let bond = self.room_for_payee(&party.owner, to, amount)?;
@@ -140,6 +143,7 @@ impl Exchange {
         self.accounts.post_bond(&self.cx, party, bond, out);
         let payee = self.accounts.enter(to);
         self.accounts.pay(payer, payee, amount);
+        self.accounts.consider_as_heir(&self.cx, payee);
         self.accounts.count_transfer(&self.cx, (payer, signer), (to, amount));
         let (Party { order: id, owner: from }, to) = (party, *to);
         if is_dust {

@@ -61,6 +61,7 @@ pub(crate) fn import(origin: &Origin, chunks: &[Bytes]) -> Result<Exchange, Deco
         ledger.import(row).ok_or_else(senseless)?;
     }
     ledger.finish_import();
+    ledger.accounts.look_for_heir(&ledger.cx);
     Ok(ledger)
 }
 

@@ -173,7 +173,7 @@ fn no_number_of_other_keys_revocations_restarts_its_day() {
     s.finish();
 }
 
-fn upgrade(s: &mut Script) {
+pub fn upgrade(s: &mut Script) {
     [BASE, QUOTE].into_iter().for_each(|group| s.stage(group, &[0, 1, 2], Some(1)));
     s.run_for(9_000);
     assert!(s.groups.iter().all(|group| group.upgraded_at.is_some()));

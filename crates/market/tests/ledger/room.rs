@@ -285,6 +285,35 @@ fn a_withdrawal_names_its_payer_or_is_refused_and_a_flood_of_them_is_bounded() {
 }
 
 #[test]
+fn the_supply_of_a_closed_reserve_stays_unissued_in_the_account_that_it_is_moved_to() {
+    let (issuer, heir, owner) = (3, 2, 0);
+    for (closes_first, upgrades) in [(true, false), (false, false), (true, true)] {
+        let mut s = crate::rights::with_issuer(2);
+        s.set_room(Room { listed_dust: 1, ..Room::STANDARD });
+        let pay = |to, amount| Action::Transfer { to: account(to), amount };
+        for (from, amount) in [(0, FUNDS / 2), (1, FUNDS), (2, FUNDS)] {
+            run(&mut s, from, pay(issuer, amount)).unwrap();
+        }
+        let mut steps = [Action::grant(account(issuer), Rights::none()), pay(heir, 7 * FUNDS / 2)];
+        steps.rotate_left(usize::from(!closes_first));
+        steps.into_iter().for_each(|step| _ = run(&mut s, issuer, step).unwrap());
+        if upgrades {
+            crate::rights::upgrade(&mut s);
+            s.set_room(Room { listed_dust: 1, ..Room::STANDARD });
+        }
+        let (bond, mut paid) = (limits::bond_for(FUNDS / 2), Vec::new());
+        for amount in [1, bond].into_iter().flat_map(|amount| [amount; 100]) {
+            match run(&mut s, owner, pay(heir, amount)) {
+                Ok(_) => paid.push(amount),
+                Err(reason) => assert!(reason == Reason::TooSmall && amount < bond, "{reason}"),
+            }
+        }
+        assert!(paid.len() < 200 && named_in_history(&s, heir).ends_with(&paid), "{paid:?}");
+        s.finish();
+    }
+}
+
+#[test]
 fn reads_and_what_keys_with_no_funds_send_in_vain_leave_a_history_that_still_audits() {
     let mut s = small_group(1);
     let (grant, pay) =
