@@ -16,6 +16,9 @@ use crate::order::{Order, Position};
 /// How long one member's offer waits, in case another member's log still reaches back far enough.
 const OFFER_WAIT: Micros = 300_000;
 
+/// A transfer that takes longer than this is held up by its line, so a replay goes on beside it.
+const REPLAY_WAITS: Micros = 5_000_000;
+
 /// A whole checkpoint from the others.
 pub struct Fetched {
     offer: Offer,
@@ -58,12 +61,18 @@ impl Catchup {
     pub fn is_busy(&self) -> bool {
         match self {
             Catchup::Fetching(transfer) => transfer.has_sources(),
-            _ => self.is_restoring(),
+            _ => matches!(self, Catchup::Restoring),
         }
     }
 
-    pub fn is_restoring(&self) -> bool {
-        matches!(self, Catchup::Restoring)
+    /// Whether a replay should leave the processor to it, since it is about to make that needless.
+    pub fn is_near(&self, cx: &mut Context) -> bool {
+        match self {
+            Catchup::Fetching(transfer) => {
+                transfer.has_sources() && !cx.is_due(transfer.began_at + REPLAY_WAITS)
+            }
+            _ => matches!(self, Catchup::Restoring),
+        }
     }
 
     /// Whether the member's state is ahead of all that its disk leads to.
@@ -122,7 +131,7 @@ impl Catchup {
                 return Some(position.height);
             }
             Catchup::Offered(_, at) if now < at + 2 * (OFFER_WAIT + RETRY) => {
-                Catchup::Fetching(Box::new(Transfer::new(offer, committee, sources, None)))
+                Catchup::Fetching(Box::new(Transfer::new((offer, now), committee, sources, None)))
             }
             Catchup::Idle | Catchup::Offered(..) => {
                 sources.without(from).iter().for_each(|seat| cx.fetcher.want(seat, now));
@@ -134,7 +143,7 @@ impl Catchup {
                     && !earlier.has_sources() =>
             {
                 Catchup::Fetching(Box::new(Transfer::new(
-                    offer,
+                    (offer, now),
                     committee,
                     sources,
                     Some(*earlier),

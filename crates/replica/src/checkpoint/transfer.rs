@@ -47,6 +47,7 @@ impl Source {
 pub struct Transfer {
     pub offer: Offer,
     pub committee: Arc<Committee>,
+    pub began_at: Micros,
     /// Keyed by hash, so that chunks carry over to a newer checkpoint in which they are unchanged.
     held: BTreeMap<Digest, Bytes>,
     missing: BTreeSet<u32>,
@@ -59,7 +60,7 @@ pub struct Transfer {
 
 impl Transfer {
     pub fn new(
-        offer: Offer,
+        (offer, began_at): (Offer, Micros),
         committee: Arc<Committee>,
         sources: Seats,
         earlier: Option<Transfer>,
@@ -74,7 +75,7 @@ impl Transfer {
             .map(|(i, _)| i)
             .collect();
         let (members, failed) = (Default::default(), Seats::NONE);
-        Transfer { offer, committee, held, missing, members, sources, failed }
+        Transfer { offer, committee, began_at, held, missing, members, sources, failed }
     }
 
     pub fn number(&self) -> u64 {
@@ -184,7 +185,7 @@ fn sample() -> Transfer {
     let manifest = super::manifest::Manifest { group, position, chunks };
     let offer = Offer { manifest, signatures: [(Seat(0), Signature([0; 64])); 2] };
     let committee = fixture::small_network(1, 1, 1).0.committee(group).unwrap().into();
-    Transfer::new(offer, committee, Seats::ALL.without(0), None)
+    Transfer::new((offer, 0), committee, Seats::ALL.without(0), None)
 }
 
 /// While it has a source, the member takes no newer checkpoint.
