@@ -27,7 +27,7 @@ The hub's ledger takes a fifth of a core at the peak, and one commit needs the l
 
 ## What changed
 
-**The replay asks.** It sends an ordinary fetch for one byte, four times a second, and heeds only offers and chunks. The mates' rule for when a checkpoint beats the log is unchanged. The replay goes on until the checkpoint is being decoded, so a slow line loses nothing.
+**The replay asks.** It sends an ordinary fetch for one byte, four times a second, and heeds only offers and chunks. The mates' rule for when a checkpoint beats the log is unchanged. At first the replay went on until the checkpoint was being decoded, so that a slow line would lose nothing. But with 0.15 of a core it then spent 0.55 s of processor time on work that it threw away, and 15 MB took 5 s to come. It now stands still for the first 5 s of a transfer.
 
 **It jumps first, and saves afterwards.** Our first plan was a second way to read the log, which only noted what the member had signed. But after a jump the ordinary replay is just that, since it passes over obsolete blocks. It also runs whatever the log has beyond the checkpoint. The save must wait for the log's end: it decides which segments may go, and whether the disk looks old. Until then the member signs no block and serves no fetch.
 
@@ -59,6 +59,31 @@ The same run as above, on cores that were as busy:
 | 5.3 | It has fetched and decoded that, and read the rest of its log. |
 | 7.6 | It works, after 3.6 s of processor time. |
 | 15.1 | It has filled its history, and is ready. |
+
+`group7-cut-after-a-restart-stops-the-hub` gives each of the hub's members 5% more processor time than it used before, which was 0.15 of a core. It ran 60 peers on four cores that other work shared. Both builds failed it, in these runs from before the replay stood still:
+
+| | The member worked after | No read was answered for |
+|---|---|---|
+| Before | 33 s | 23 s |
+| After, twice | 17 s; 21 s | 14 s; 22 s |
+
+In the last run the hub certified again 1 s after the healing. The member's 21 s were 4 of loading, 7 for the checkpoint and 10 for 15 s of log, all at its quota. **With no more processor time than it needs to keep up, a member catches up at only twice the group's pace,** since the ledger is about half of all its work. The rest of the silence was not the member's: reads also went unanswered for 7 s before the restart, while the group made three commits a second.
+
+### A spare that is killed after another member's pause
+
+On 40 machines a hub member was paused for 30 s, and its spare was killed 10 s after it woke. For 5 s, up to 63% of all takers failed as `group_unreachable`. We ran that with two groups at 14,000 actions a second:
+
+| | Checkpoints fetched | Level again after | Takers that failed as `group_unreachable` |
+|---|---|---|---|
+| Before, killed after 10 s | 2 | 6 s | None |
+| After, killed after 10 s | 1 | 4 s | None |
+| Before, killed after 2 s | 2 | 4 s | 187, in the 2 s for which the group stood |
+
+So killing the spare costs nothing once the member is back, and before that it stops the group, with just that symptom. A member of the hub needed up to 17 s on those machines, and the failures lasted exactly as long as the spare was dead. **That is the likely cause, and it is not proved:** nobody kept that member's status, and we did not kill five members of other groups as well.
+
+### A slow host
+
+The scene `slow-host` passed with both builds at 17,000 actions a second. At 20,400 and 23,800 these cores were too busy for it to judge. At 20,400, in the slow phase 18.6% of takers failed before, and 0.5% after. So we never saw it fail before and pass after.
 
 ## What it cost, and what was narrowed
 

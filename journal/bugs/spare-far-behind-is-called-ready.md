@@ -10,4 +10,4 @@
 
 **Cost.** `status` can show 3/4 for a few seconds after a burst. A spare whose line or processor is too slow for the load still falls behind. That is then the group's one fault, and is shown.
 
-**Tests.** `a_spare_that_is_many_seconds_behind_is_not_called_ready`, which was an expected failure, and `a_member_is_ready_only_while_it_is_within_seconds_of_its_group`, in `replica`.
+**Tests.** `a_spare_that_is_many_seconds_behind_is_not_called_ready`, which was an expected failure, and `a_member_is_ready_only_while_it_is_within_seconds_of_its_group`, in `replica`. On busy cores the script passed with nothing fixed, since the spare was fetching a checkpoint by the time that it looked. With 7,000 actions a second and a line of 6 Mbit/s it failed before the fix, with a stop of 37 s, and passed after it.
