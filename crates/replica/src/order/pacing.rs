@@ -83,6 +83,8 @@ pub(crate) struct Pacer {
     next_wave_at: u64,
     /// A leaky bucket, so that a liar cannot make the group run rounds at full speed.
     busy_until: u64,
+    /// The gap between waves by which that was counted.
+    busy_gap: u64,
     /// Rounds before this one belong to the current wave and may carry inputs.
     wave_ends: Round,
 }
@@ -102,16 +104,25 @@ impl Pacer {
         Some(
             wanted
                 .max(self.last_block_at.map_or(0, |at| at + self.policy.round_gap))
-                .max(self.busy_until.saturating_sub(BURST_WAVES * self.policy.wave_gap)),
+                .max(self.busy_until().saturating_sub(BURST_WAVES * self.policy.wave_gap)),
         )
+    }
+
+    /// The allowance for a burst shrinks with the gap, so the rounds so far must cost less too.
+    fn busy_until(&self) -> u64 {
+        let (since, gap) = (self.last_block_at(), self.policy.wave_gap);
+        match gap < self.busy_gap {
+            true => since + (self.busy_until - since).saturating_mul(gap) / self.busy_gap,
+            false => self.busy_until,
+        }
     }
 
     /// Notes that the block is being made, and says whether it carries the queued inputs. One with
     /// no `demand` cannot.
     pub fn make_block(&mut self, demand: Option<Demand>, now: u64) -> bool {
-        self.last_block_at = Some(now);
-        self.busy_until = self.busy_until.max(now)
+        self.busy_until = self.busy_until().max(now)
             + self.policy.wave_gap / (self.policy.wave_rounds + SPARE_ROUNDS);
+        (self.last_block_at, self.busy_gap) = (Some(now), self.policy.wave_gap);
         let Some(demand) = demand else { return false };
         if demand.round < self.wave_ends {
             return true;
@@ -138,4 +149,19 @@ impl Pacer {
     pub fn restart(&mut self) {
         self.wave_ends = 0;
     }
+}
+
+#[test]
+fn a_shorter_beat_does_not_put_off_a_block_that_the_group_needs() {
+    let mut pacer = Pacer::new(Pacing { wave_gap: 120_000, ..Pacing::default() });
+    let (due, timer) = (None, None);
+    let vote =
+        Demand { round: 1, due, timer, has_inputs: false, needed: true, wave_started: false };
+    for _ in 0..100 {
+        pacer.make_block(None, pacer.block_at(vote).unwrap());
+    }
+    let before = pacer.block_at(vote).unwrap();
+    pacer.policy.wave_gap = 60_000;
+    let after = pacer.block_at(vote).unwrap();
+    assert!(pacer.last_block_at() < after && after <= before, "{after}, where it was {before}");
 }
