@@ -337,23 +337,33 @@ fn in_a_cut_the_stream_is_tried_and_after_it_datagrams_do_not_wait_for_that() {
     world.assert_all_came_within(700);
 }
 
+/// The bytes that a line of 1 MB a second with such a `queue` carries in 10 s, and the share that it drops.
+fn on_a_narrow_line(queue: u32) -> (f64, f64) {
+    let narrows = Some((1e6, queue * MS));
+    let mut world = World::new(6, Line { narrows, ..Line::default() });
+    world.write(0, 16 << 20);
+    world.run(4000);
+    let counts = |it: &World| [it.ends[1].heard.len() as u64, it.datagrams, it.dropped];
+    let before = counts(&world);
+    world.run(10_000);
+    let [heard, sent, dropped] = [0, 1, 2].map(|at| (counts(&world)[at] - before[at]) as f64);
+    assert_eq!(world.ends[0].streamed, 0);
+    (heard, dropped / sent)
+}
+
 #[test]
 fn a_sender_fills_a_narrow_line_and_yields_to_it() {
     for (queue, least, most_dropped) in [(80, 8e6, 0.03), (20, 7e6, 0.08)] {
-        let narrows = Some((1e6, queue * MS));
-        let mut world = World::new(6, Line { narrows, ..Line::default() });
-        world.write(0, 16 << 20);
-        world.run(4000);
-        let counts = |it: &World| [it.ends[1].heard.len() as u64, it.datagrams, it.dropped];
-        let before = counts(&world);
-        world.run(10_000);
-        let [heard, sent, dropped] = [0, 1, 2].map(|at| (counts(&world)[at] - before[at]) as f64);
-        assert!(
-            heard > least && dropped / sent < most_dropped,
-            "{queue}: {heard} {dropped} {sent}"
-        );
-        assert_eq!(world.ends[0].streamed, 0);
+        let (heard, dropped) = on_a_narrow_line(queue);
+        assert!(heard > least && dropped < most_dropped, "{queue}: {heard} {dropped}");
     }
+}
+
+/// journal/bugs/datagrams-overfill-a-line.md
+#[test]
+#[should_panic(expected = "it drops more")]
+fn known_issue_a_full_line_drops_over_two_percent_of_datagrams() {
+    assert!(on_a_narrow_line(80).1 < 0.02, "it drops more than release 0.7.0 did");
 }
 
 #[test]
