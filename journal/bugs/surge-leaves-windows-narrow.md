@@ -21,4 +21,4 @@ None is better, so none was kept, whatever it might do to the test's own rates. 
 
 [A valve that goes by load](../1780-a-valve-driven-by-load.md) passed this test in an early form, and failed it in the form that real machines needed. It was not kept.
 
-**Test.** `known_issue_two_seconds_after_a_greater_surge_an_order_waits_for_a_narrow_window` is that test, with the same rates and limits, and is now expected to fail. Only the 500 ms may fail: any other breach fails it with another message. On the faster processors the test passes whole.
+**Test.** None shows it now. With later changes its six rates all pass again, though the cause stands, so it is an ordinary test once more.
