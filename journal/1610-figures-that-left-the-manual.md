@@ -80,3 +80,47 @@ From one run of `9b3bfee`, at [the manual's three sizes](../docs/calls.md#one-ca
 ## A disk's sizes
 
 The manual's 200, 20 and 3 GB a day were measured before the one book. The simulator counts [26% more bytes of history in a quiet network, and 40% more in a busy one](bugs/one-book-writes-more.md). The manual's table is now the old one times 1.4, with its times for fetching. Nobody has measured it on peers again.
+
+## Release 0.7.0 on forty machines
+
+These were of a release build. The run without AVX-512 had the profile `timing`, and the ten minutes were of `2d8877ee`. [1640](1640-format-8-on-forty-machines.md) took their place.
+
+### At the peak
+
+These ran on 40 two-core machines with AVX-512, for 15 s each. Each figure is one run.
+
+| Where | Taker | Takers failed | All actions failed |
+|---|---|---|---|
+| Three sites, 80 ms apart | 1,217 / 2,908 | 1.8% | 8% |
+| The same again | 1,143 / 3,326 | 2.5% | 8% |
+| The same, with eight cores for the busiest group's hosts | 776 / 3,379 | 0.2% | 1.2% |
+| Three sites, on machines without AVX-512 | 1,157 / 4,809 | 21% | Not counted |
+| One room | 378 / 2,650 | 3.7% | 9% |
+
+**So two-core machines do not carry the peak. Give the busiest group's members more.** Much depends on the set of machines: [others](1610-figures-that-left-the-manual.md) have refused from none to a quarter of takers, and up to 57% beside a slow host. Without AVX-512, some takers fail even at 28,000 a second.
+
+### Other loads
+
+These are on the same machines at three sites, at the peak unless the line says otherwise. Those marked † use traces from another generator, which have no edits.
+
+| Load | Taker | Takers failed | Longest lock, s |
+|---|---|---|---|
+| No edits | 616 / 1,364 | None | 1.2 |
+| Races of 300 takers for one offer† | 548 / 847 | None | 0.8 |
+| No edits, and 480 wide sweeps a second | 1,907 / 27,034 | **67%** | **20.8** |
+| The same, with eight cores for the busiest group's hosts | 651 / 7,315 | 9% | 9.2 |
+| Half the peak, and 240 wide sweeps a second | 538 / 1,040 | None | 2.1 |
+| Twice the peak, with eight cores for those hosts | 1,266 / 5,833 | 25% | 4.1 |
+| A crash in price triples the load†: meanwhile; afterwards | 1,901 / 8,864; 799 / 2,712 | 67%; 6% | 4.4 |
+| Ten minutes, with 2 million offers in the books, on other machines | 1,149 / 4,678 | 15% | Not counted |
+
+In the ten minutes, the worst minute's usual p99 was 1.14 times the first's. The largest peer reached 1,426 MB of memory, against about 400 in a short run.
+
+### Faults
+
+| Fault | Load | What happened |
+|---|---|---|
+| 2% of peers pause for 30 s; members lie; disks are wiped or old | Half the peak | None of 192,000 takers failed, and their p99 stayed under 900. |
+| Six members of six groups are killed for 5 s | Half the peak | For those 5 s, 28 to 63% of all takers failed. |
+| A small group is cut off for 13 s | Half the peak | Its takers waited up to 19.6 s for an answer. No other group's lock lasted over 3.9 s. |
+| A member of the busiest group restarts, and another is then cut off for 6 s | 28,000 a second | Trade was lost for 24 s, and a lock lasted 10.1 s. |

@@ -12,7 +12,7 @@ A fence is owed only to orders that a member could have read when it chose to en
 
 | Option | Verdict |
 |---|---|
-| End the offers at the firing, with no wait | A switch of no time is then a cancel with no fence ([621](621-a-switch-and-the-orders-around-it.md)). |
+| End the offers at the firing, with no wait | A switch of no time is then a cancel with no fence ([621](621-a-switch-and-the-orders-around-its-time.md)). |
 | Give the stop its place at the first late order, but run it only after its own wait (reasoned) | An owner's stops stay in order. But late takers wait for the whole delay, for offers that they cannot have. |
 | End the waits of the owner's earlier ends too, so that they stay in order (reasoned) | An account has 128 sessions. With their switches staggered, its cancels would have no delay. |
 | Tell the book of every setting, as an expiry (reasoned) | An entry in each book for each renewal, and FIX renews with every request. |

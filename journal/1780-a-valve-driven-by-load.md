@@ -45,7 +45,7 @@ On forty machines, one run each, with takers that failed:
 | Three times the load: during, recovering, after | 51%; 22%; 2%. A lock of 4.7 s | 64%; 56%; 18%. 8.3 s |
 | The same on other hosts, twice | | 73%; 83%; 69%. **12.8 s.** And 77%; 89%; 86%. **25 s,** with thousands unanswered after 20 s |
 | With smaller blocks after a late round | | 58%; 63%; 39%. 6.8 s |
-| With `block_bytes` at 48 KiB | | 45%; 13%; 12%. 4.8 s |
+| With `block_bytes` at 48 KiB, twice | On those hosts 62%; 68%; 15%. 5.4 s | 45%; 13%; 12%. 4.8 s. And 47%; 8%. 3.2 s |
 | A hub member pauses: during, after | 3.5%; 0. And 35%; 7% | 18%; 9% |
 
 The suspect is the blocks of 512 KiB after a late round, which make bursts that lose packets. The last row of the surges bears that out. The simulator has no such loss, and it was wrong to drop that bound on its word and one run's.
@@ -74,6 +74,7 @@ With no valve, the hub's work for a block reached 3 s. In some such runs it was 
 
 ## What to take from it
 
+- **Start with smaller blocks.** With `block_bytes` at 48 KiB this valve had the best two surges of all. At 128 KiB it collapsed in four of four.
 - **How busy a member is does not mark its capacity.** Work per block rises smoothly as batches grow, and real hubs carry their peak at figures at which the simulated one must already act. A member can also be idle in a group that is drowning.
 - **The shared window is the clear gain,** and does not depend on the sign. Alone, it took the longest lock beside a hub at a quarter of its speed from 5.2 to 5.7 s down to 3.7 to 4.3, and fills that were let in and failed from about 470 to 54. Try it on the old valve, with the lanes for bars and reads, and with asking before signing from the first word.
 - `a_hitch_or_a_slow_spell_makes_no_order_of_the_usual_load_wait_for_room` passes as it first was, if a backlog that drains is no sign. Its model of a member was changed to say so.

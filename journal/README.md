@@ -53,6 +53,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 730 [Who may end an own offer](730-who-may-end-an-own-offer.md)
 - 1510 [One line for each book](1510-one-line-for-each-book.md)
 - 1511 [A self-trade ends the newer order](1511-a-self-trade-ends-the-newer-order.md)
+- 1720 [Turns through an outage](1720-turns-through-an-outage.md)
+- 1721 [Later fills fail too](1721-later-fills-fail-too.md)
 
 ## Orders, edits, cancels and switches
 
@@ -78,6 +80,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 531 [When a session's switch fires](531-when-a-sessions-switch-fires.md)
 - 621 [A switch, and the orders around its time](621-a-switch-and-the-orders-around-its-time.md)
 - 731 [A switch counts from its date](731-a-switch-counts-from-its-date.md)
+- 1700 [A switch is ahead of all that was escrowed after its time](1700-a-switch-is-ahead-of-later-orders.md)
+- 1701 [A veto for an edit that waits](1701-a-veto-for-a-waiting-edit.md)
 
 ## Client ids, retries and citations
 
@@ -96,6 +100,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1565 [What a try that never ran proves](1565-what-a-try-that-never-ran-proves.md)
 - 1566 [One rule for brokers that are reached by URL](1566-one-rule-for-brokers-by-url.md)
 - 1630 [No client lowers a fee unasked](1630-no-client-lowers-a-fee-unasked.md)
+- 1800 [What counts as an earlier try](1800-what-counts-as-an-earlier-try.md)
 
 ## Sweeps and races
 
@@ -182,6 +187,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1311 [Guesses on a copy of the ledger](1311-guesses-on-a-copy.md) *(not kept)*
 - 1312 [The wait for rounds](1312-the-wait-for-rounds.md) *(not kept)*
 - 532 [One copy for a spare that is behind](532-one-copy-for-a-spare-that-is-behind.md)
+- 1642 [Less work for a busy group's spare and slow member: tried, and not kept](1642-a-busy-groups-spare.md)
 
 ## Clocks
 
@@ -226,6 +232,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 83 [An index for disputes](83-an-index-for-disputes.md)
 - 1591 [Who remembers what a seat kept](1591-who-remembers-what-a-seat-kept.md)
 - 1620 [A least age for history](1620-a-least-age-for-history.md)
+- 1760 [Coming back under load](1760-coming-back-under-load.md)
+- 1761 [Behind, by time](1761-behind-by-time.md)
 
 ## Members, keys and leases
 
@@ -285,6 +293,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 121 [Rules with versions](121-rules-with-versions.md) *(superseded by [216](216-one-set-of-rules.md))*
 - 150 [Freezing the old rules](150-freezing-the-old-rules.md) *(superseded by [216](216-one-set-of-rules.md))*
 - 1471 [Release 0.7.0, installed as a user would](1471-the-release-as-installed.md)
+- 1821 [The pause of an upgrade from format 7](1821-the-pause-from-format-7.md)
 
 ## Routes, links and failing over
 
@@ -303,6 +312,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1080 [Links that lose packets](1080-links-that-lose-packets.md)
 - 1112 [The second copy waits](1112-the-second-copy-waits.md) *(not kept)*
 - 1292 [Orders ride with words](1292-orders-ride-with-words.md) *(not kept)*
+- 1740 [1740. A link chooses between TCP and its courier](1740-a-link-chooses-its-way.md)
+- 1641 [Certificates only when words have failed: tried, and not kept](1641-certificates-on-demand.md)
 
 ## Pacing
 
@@ -330,6 +341,9 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1250 [Streams waited behind new orders](1250-room-for-streams.md)
 - 1251 [A valve](1251-a-valve.md)
 - 1411 [Longer beats under strain](1411-longer-beats-under-strain.md)
+- 1780 [A valve that is driven by load](1780-a-valve-driven-by-load.md)
+- 1820 [What a flood may cost](1820-what-a-flood-may-cost.md)
+- 1840 [Every timeout that calls somebody absent, and what it starts](1840-every-timeout-and-what-it-starts.md)
 
 ## Processor time and memory
 
@@ -387,6 +401,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1491 [The figures of format 5](1491-the-figures-of-format-5.md)
 - 1610 [Figures that left the manual](1610-figures-that-left-the-manual.md)
 - 1501 [What format 8's first fixes cost](1501-what-format-8s-first-fixes-cost.md)
+- 1640 [Format 8 on forty machines](1640-format-8-on-forty-machines.md)
 
 ## Clients, and what they verify
 
@@ -408,6 +423,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 63 [The slowest call](63-the-slowest-call.md)
 - 1550 [One way to write an account](1550-one-way-to-write-an-account.md)
 - 1600 [Where a read names its fills in doubt](1600-where-a-read-names-its-doubts.md)
+- 1801 [An old order, by its own records](1801-an-old-order-by-its-own-records.md)
 
 ## Python and CCXT
 
@@ -474,6 +490,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1001 [What became of the old matching's tests](1001-the-tests-of-the-old-matching.md)
 - 1031 [The suites on real peers, on the one book](1031-the-suites-on-real-peers.md)
 - 1350 [Two tests that depended on luck](1350-two-tests-that-depended-on-luck.md)
+- 1842 [Tests that failed only under load](1842-tests-that-failed-under-load.md)
 
 ## The outside checker, and testers' runs
 
@@ -506,6 +523,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1353 [A second reading of changed checks](1353-a-second-reading-of-changed-checks.md)
 - 1470 [A second reading of the last changes to format 7](1470-a-second-reading-of-the-last-changes.md)
 - 1450 [The earlier testers' scripts, on format 7](1450-the-earlier-testers-scripts.md)
+- 1841 [A second reading of the recorded load's checker](1841-a-second-reading-of-the-recorded-load.md)
+- 1860 [A second reading of the changed tests and promises](1860-a-second-reading-of-changed-tests.md)
 
 ## The manual
 

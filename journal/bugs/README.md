@@ -8,27 +8,24 @@ Each bug that was found in format 3 or since has a file here: how it showed, its
 
 Nothing that matters has been fixed.
 
-- [Another order's fill in doubt bars a read of an order's trades](another-orders-doubt-bars-an-orders-trades.md)
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
 - [The audit fails some honest histories of format 7](audit-fails-format-7-at-its-limits.md)
-- [A fok that is open at the upgrade from format 6 completes with nothing](carried-fok-completes-with-nothing.md)
+- [The audit fails a history with a cancel-all in a cut](audit-misses-a-stop-in-a-cut.md)
+- [A bid that its switch overtakes hides later asks](bid-that-its-switch-overtakes-hides-asks.md)
 - [A settled fill's certificate cannot be fetched while its other group is away](certificate-waits-for-its-other-group.md)
-- [A cancel fails in a cut, though its group's brokers are listed](client-strays-to-the-far-side-of-a-cut.md)
 - [A client shows its orders to brokers that it was not given](client-turns-to-unlisted-brokers.md)
 - [The client core's warnings and reasons do not reach Python or JavaScript](cores-reasons-do-not-reach-the-caller.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
-- [Replacing a dead member drops the auditor](dead-members-successor-drops-the-auditor.md)
+- [A courier has a full line drop more than it used to](datagrams-overfill-a-line.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [A dropped greeting costs a client 8 s](dropped-greeting-costs-eight-seconds.md)
-- [An edit that is sent as a cut begins loses its offer](edit-at-a-cut-loses-its-offer.md)
 - [An order for an edit's old offer keeps that edit from taking](edit-is-kept-from-taking.md)
-- [An edit is placed after its key is revoked, or its market halted](edit-is-placed-after-a-revocation.md)
-- [An edit that still waits as an outage ends loses its turn](edit-loses-its-turn-at-a-healing.md)
 - [A CCXT edit that another machine repeats runs again](edit-repeated-elsewhere-runs-again.md)
 - [A failing sweep of a third home costs a seller its trade](failing-sweep-costs-a-seller-its-trade.md)
 - [Close to capacity, a small fault has orders refused for as long as the load lasts](fault-near-capacity-has-orders-refused.md)
 - [Between sites a fill takes ten hops, where format 5 took eight](fill-takes-ten-hops.md)
 - [Failures on a busy machine](four-sightings-on-a-busy-machine.md)
+- [After a pause, a hub with no time to spare can stall for over a minute](full-hub-stalls-for-a-minute.md)
 - [A granted key can buy an asset that it cannot read](granted-key-buys-what-it-cannot-read.md)
 - [An offer that a fill holds at an upgrade loses its rank](held-offer-loses-its-rank-at-an-upgrade.md)
 - [A member that begins to hide its blocks stalls a spread group once](hidden-blocks-stall-a-spread-group.md)
@@ -37,46 +34,34 @@ Nothing that matters has been fixed.
 - [A market's keeper sees who owns each bid](keeper-sees-who-owns-each-bid.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
 - [A seller that loses a race can prove nothing](losing-seller-has-no-proof.md)
-- [A link that loses packets is slow to get its courier](lossy-link-is-slow-to-get-its-courier.md)
-- [A member that staged another time stays behind](member-with-another-time-stays-behind.md)
 - [The busiest group's members stopped early under load](members-stopped-early-under-load.md)
-- [After the guide's steps for a leaked reserve key, withdrawals count as dust](moved-reserve-makes-withdrawals-dust.md)
 - [A new client waits for groups that its action does not need](new-client-waits-for-half-of-the-groups.md)
-- [A new group with right clocks takes the time of one group whose clocks are behind](new-group-takes-one-groups-time.md)
 - [A group can change its members only 256 times](no-handover-after-the-256th.md)
-- [An offer trades for a while after its switch was due](offer-trades-after-its-switch.md)
 - [History from before format 5 keeps its faults](old-history-keeps-its-faults.md)
-- [A read of an old order outlasts its timeout](old-order-outlasts-its-timeout.md)
 - [The one book writes more, and so carries less where bytes are the limit](one-book-writes-more.md)
 - [One handover stops a stranger's offline check](one-handover-stops-an-offline-check.md)
 - [ops-upgraded-audit-refuses-named-auditor: an older network's opening balances come only whole (no fix)](ops-upgraded-audit-refuses-named-auditor.md)
 - [An order expires while it waits in the line](order-expires-in-the-line.md)
-- [An order passes size whose fill then aborts](order-passes-size-that-comes-back.md)
+- [An order that waits as its book goes down gets the wrong turn](order-that-waits-as-its-book-goes-down.md)
 - [An over-faulted group can make a sweep's sound legs end differently](over-faulted-group-splits-a-sweep.md)
 - [An over-faulted partner that feigns slowness, and then outbids, holds a lock past 10 s](partner-that-feigns-slowness-and-outbids.md)
 - [Piles of sweeps make too large a checkpoint](piles-of-sweeps-make-a-large-checkpoint.md)
 - [A file whose commit was pruned before format 5 stops verifying after one handover](pruned-before-format-5-stops-verifying.md)
 - [A group that is cut off keeps its locks (KB16)](record-kb16-cut-off-keeps-locks.md)
 - [Retired keys of two groups deceive a new client in a partition](retired-keys-deceive-a-new-client.md)
-- [A revoked key's order outlasts a cancel-all](revoked-keys-order-outlasts-a-cancel-all.md)
-- [A sale at the end of a cut misses the price of an answered bid](sale-at-the-end-of-a-cut-misses-a-bid.md)
 - [Sealed work is cheap to cause](sealed-work-is-cheap-to-cause.md)
 - [A broker with no seat blames its peer for another group's outage](seatless-broker-blames-its-peer.md)
 - [A broker with no seat does not serve the opening balances](seatless-broker-has-no-opening.md)
-- [Self-trades upset the upgrade from format 7](self-trades-upset-the-upgrade-from-7.md)
 - [A short cut has takers refused](short-cut-has-a-line-refused.md)
 - [Three simulator seeds break a limit of time](sim-seeds-that-wait-too-long.md)
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
 - [Watches of orders and balances cannot be resumed](some-watches-cannot-resume.md)
-- [A spare that is many seconds behind is called ready](spare-far-behind-is-called-ready.md)
-- [A statement verifies without its warning of fills in doubt](statement-verifies-without-its-doubt.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
-- [A stranger's cancels fill a group's disks](strangers-cancels-fill-the-disks.md)
 - [Two seconds after a surge, an order can still wait for a narrow window](surge-leaves-windows-narrow.md)
 - [A sweep passes an older offer at the same price](sweep-passes-an-older-offer-at-its-price.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [Takers are refused as a load begins, and for 5 s after a surge](takers-are-refused-around-a-surge.md)
-- [An upgrade stops a large book for long, and its command can fail as it succeeds](upgrade-is-slow-and-its-command-fails.md)
+- [On slow processors, a surge can fill half of what the best rate does](too-few-takers-fill-in-a-surge.md)
 - [An order that waits with no place can be passed](waiting-order-has-no-place.md)
 - [A watched book can be over 2.5 s behind](watched-book-is-late-to-say-that-it-is-old.md)
 
@@ -84,18 +69,15 @@ Nothing that matters has been fixed.
 
 The file says which case is left.
 
-- [Alerts and errors blame the wrong group, or none](alert-blames-a-sound-group.md)
 - [A replacement that spanned the upgrade from format 1 failed the audit for good](audit-fails-replacement-across-upgrade.md)
 - [A cancel by client id reached assets outside its market](cancel-by-client-id-reaches-other-assets.md)
 - [A cancel by client id was withheld if its market's other group was silent](cancel-is-withheld-for-a-silent-group.md)
-- [A cancel by client id misses the order behind a refused edit](cancel-misses-the-order-behind-a-refused-edit.md)
 - [A cancel of a retry's id left the order open](cancel-of-a-retrys-id.md)
 - [A liar's cancel passes a sweep that a third group opens](cancel-passes-a-third-homes-sweep.md)
 - [Pages of candles lost trades](candle-pages-lose-trades.md)
 - [A client id with its file's line ending paid again](client-id-with-line-ending-pays-again.md)
 - [On a starved core, escrow outlasts a healed split by over 10 s](core-healed-split-holds-escrow-on-few-cores.md)
 - [Between distant sites, a sweep's groups outbid each other past 10 s](core-sweep-appeals-duel-between-sites.md)
-- [A courier misjudges its line, and never leaves it](courier-misjudges-its-line.md)
 - [A cut, soon after another member's restart, stopped the busiest group](cut-after-a-restart-stops-the-hub.md)
 - [A group that starts cut off after ten minutes takes no cancels](cut-off-restart-takes-no-cancels.md)
 - [A debtor was refused an offer that sweeps fought over long ago](debtor-is-refused-an-old-contest.md)
@@ -113,22 +95,28 @@ The file says which case is left.
 - [A very large commit was never served](large-commit-is-never-served.md)
 - [An appeal that waits for a slow partner comes too late](late-appeal-holds-a-lock-past-10-s.md)
 - [A new asset failed every granted key's calls over all assets](listing-fails-a-granted-keys-calls.md)
+- [After the guide's steps for a leaked reserve key, withdrawals counted as dust](moved-reserve-makes-withdrawals-dust.md)
+- [A new group with right clocks took the time of one group whose clocks are behind](new-group-takes-one-groups-time.md)
 - [New keys with no funds flush a retention](new-keys-flush-a-retention.md)
+- [A read of an old order outlasted its timeout](old-order-outlasts-its-timeout.md)
 - [ops-absent-archive-skips-trades: an honest member denied history that it could not read](ops-absent-archive-skips-trades.md)
 - [Members signed other commits at heights of their own history](ops-copy-back-signs-used-heights.md)
+- [An order passes size whose fill then aborts](order-passes-size-that-comes-back.md)
 - [In an overload most orders were refused as `group_unreachable`](overload-is-called-unreachable.md)
 - [Wrong clocks at a start threw a group's time ahead](panel-kb18-group-time-thrown-ahead.md)
 - [A flood that history drops anyway pushes out what it should keep](passing-requests-flush-a-retention.md)
 - [A replacement that never trades can hold up later takers](place-holds-up-takers-at-no-cost.md)
 - [Python's client does not allow for the program around it](python-does-not-allow-for-its-host.md)
-- [`resolve` said that a paid transfer's repeat never ran](resolve-says-a-repeat-never-ran.md)
+- [A reduction cancelled an offer that never traded](reduction-cancels-an-offer-that-never-traded.md)
 - [Brokers never left a member that dropped only seals](seal-dropper-is-never-left.md)
+- [Self-trades upset the upgrade from format 7](self-trades-upset-the-upgrade-from-7.md)
 - [A sweep's last attempt leaves no time for an appeal](sim-forging-group-delays-a-sweep.md)
 - [A cancel by a shared client id changed one of two orders, if a look-up was slow](slow-look-up-takes-back-one-of-two-orders.md)
 - [Slow sweeps appealed to the panel, and that collapsed the network](slow-sweeps-appeal-and-collapse.md)
 - [A sound order is refused as `superseded` just after another program's refusal](sound-order-superseded-after-refusal.md)
 - [Millions of offers that expired together aborted takers](stress-kb21-mass-expiry.md)
 - [Founders that split between two numbers barred the symbol](two-numbers-for-one-symbol.md)
+- [An upgrade stops a large book for long, and its command can fail as it succeeds](upgrade-is-slow-and-its-command-fails.md)
 - [A fill that crossed an upgrade kept its locks until its partner had upgraded](upgrade-keeps-locks-until-the-partner-follows.md)
 - [Groups that had upgraded served no client until over half had](upgrade-waits-for-half-of-the-groups.md)
 - [Another program's switch misses an asset that has joined since](watchdogs-switch-misses-joined-asset.md)
@@ -154,6 +142,7 @@ It was reported, and breaks no promise.
 It needs a program that can no longer take part.
 
 - [A latecomer that had staged a later time stays behind](latecomer-with-a-later-time-stays-behind.md)
+- [A member that staged another time stays behind](member-with-another-time-stays-behind.md)
 - [One request of format 7 kept every older broker from serving its account](new-request-blinds-old-brokers.md)
 - [A broker of release 0.6.0 called a true answer a conflict](old-broker-calls-a-traded-edit-forged.md)
 - [Format 3's FIX gateway goes silent at its first share](shares-old-fix-gateway-goes-silent.md)
@@ -162,7 +151,9 @@ It needs a program that can no longer take part.
 
 A file may still note a small limit of its fix.
 
+- [Alerts and errors blame the wrong group, or none](alert-blames-a-sound-group.md)
 - [In a crowded group another action took an order's client id](another-action-takes-an-orders-id.md)
+- [Another order's fill in doubt barred a read of an order's trades](another-orders-doubt-bars-an-orders-trades.md)
 - [An order's answer left out its early reduction](answer-rests-what-was-reduced.md)
 - [An answered fence was taken for a delay](answered-fence-taken-for-a-delay.md)
 - [One odd client id made every statement fail to verify](api-client-id-spoils-statement.md)
@@ -207,22 +198,27 @@ A file may still note a small limit of its fix.
 - [A mistyped order id exited with 1, and not 2](bad-order-id-exits-as-a-failure.md)
 - [A proof took a bar for a cancel, and accused an honest group](bar-is-taken-for-a-cancel.md)
 - [A bare acknowledgement had one route](bare-acknowledgement-has-one-route.md)
+- [In a batch, a cancel by a retry's id left the order open](batch-cancel-of-a-retry-leaves-the-order.md)
 - [A batch's order ran before its earlier cancel](batch-loses-its-order.md)
 - [Sweeps that lost a contest were charged for harm that they never did](beaten-sweeps-are-charged.md)
 - [Bids use up the reserve of a group that is short of space](bids-eat-a-short-keepers-reserve.md)
 - [A day's books hold half of a trade](books-hold-half-a-trade.md)
+- [The example bot passed its position limit](bot-passes-its-max-position.md)
 - [One honest broker was not enough](brokers-are-counted-four-ways.md)
 - [The built-in liar's orders were all refused](built-in-liar-gave-no-mark.md)
 - [24,576 edits that take stopped a market for 27 to 58 s](burst-of-edits-stalls-a-market.md)
 - [A call that had to wait changed places with a stop](calls-change-places-with-stops.md)
 - [Cancel-alls for another market stalled a group](cancel-alls-amid-iocs-stall-their-group.md)
+- [A cancel by client id misses the order behind a refused edit](cancel-misses-the-order-behind-a-refused-edit.md)
 - [A cancel of a refused order's id ended another order](cancel-of-a-refused-id-ends-another-order.md)
 - [A cancel of a retry hid what had filled](cancel-of-a-retry-hides-what-filled.md)
+- [A cancel of two ended orders said that it took back both](cancel-of-ended-orders-says-it-took-back-two.md)
 - [A cancel passed a claim that was slower than the market's delay](cancel-passes-a-slow-claim.md)
 - [A read of the time that failed kept cancels from being sent](cancel-waits-for-the-time.md)
 - [A cancelled edit still traded after a short pause](cancelled-edit-trades-after-a-short-pause.md)
 - [An edit trades a second after it was cancelled](cancelled-edit-trades-later.md)
 - [Cancels searched all of their owner's waiting actions](cancels-search-all-waiting-actions.md)
+- [A fok that is open at the upgrade from format 6 completed with nothing](carried-fok-completes-with-nothing.md)
 - [The example CCXT bot stopped in an outage, and at a pruned fee](ccxt-bot-stops-on-outage-or-pruned-fee.md)
 - [CCXT's cancel of an unanswered edit hides what filled](ccxt-cancel-by-name-hides-what-filled.md)
 - [Beside `watch_orders`, a cancel gave no symbol or sizes](ccxt-cancel-loses-sizes-beside-a-watch.md)
@@ -239,6 +235,7 @@ A file may still note a small limit of its fix.
 - [A CCXT market order traded after its retry was refused](ccxt-market-retry-refused-then-first-try-trades.md)
 - [A CCXT order filled after its cancel by client id](ccxt-order-placed-after-its-cancel.md)
 - [A CCXT order was signed after Ctrl-C had ended its call](ccxt-order-signed-after-ctrl-c.md)
+- [CCXT's repeat of an edit with no side failed once it had filled](ccxt-repeat-of-a-filled-edit-is-not-found.md)
 - [A repeated CCXT edit by name ran again](ccxt-repeated-edit-by-name-runs-again.md)
 - [CCXT rounded by a delisted market's steps](ccxt-rounds-by-old-steps.md)
 - [After one error, a CCXT watch of trades failed for good](ccxt-watch-resumes-in-pruned-history.md)
@@ -253,6 +250,7 @@ A file may still note a small limit of its fix.
 - [Each claim searched all ties, kept places and arriving replacements](claims-search-ties-places-and-replacements.md)
 - [`harbourline pass` went by the trader's own clock](cli-pass-goes-by-own-clock.md)
 - [In a crowded group an order with a client id did not wait for its proceeds](client-id-bond-does-not-wait.md)
+- [A cancel failed in a cut, though its group's brokers were listed](client-strays-to-the-far-side-of-a-cut.md)
 - [The parts of a batch overtook each other](clients-batch-tail-overtakes-its-cancel.md)
 - [A dead group's history was called an overload](clients-dead-group-called-overload.md)
 - [clients-fix-mass-cancel-runs-twice: a mass cancel ran again after a kill](clients-fix-mass-cancel-runs-twice.md)
@@ -284,6 +282,7 @@ A file may still note a small limit of its fix.
 - [One liar in each of two groups made every command fail](clients-two-groups-liars-bar-a-cancel.md)
 - [A watch of orders died when an old order ended](clients-watch-orders-dies-when-old-order-ends.md)
 - [A closed Python client still paid](closed-python-client-still-pays.md)
+- [`buy` waited three times for a stalled group](command-outlasts-its-timeout.md)
 - [The container cannot start a peer that was set up by the manual](container-cannot-find-the-genesis-file.md)
 - [After a step of one group's clocks, a cross traded at the later offer's price](core-clock-step-prices-cross-wrongly.md)
 - [After a step of one group's clocks, sweeps were refused as too late](core-clock-step-refuses-sweeps.md)
@@ -300,6 +299,7 @@ A file may still note a small limit of its fix.
 - [A member behind a slow link was sent the log over and over](core-thin-link-catch-up-stops-group.md)
 - [One stop barred a signer that cites no height for good](core-uncited-orders-stopped-for-good.md)
 - [A maker skipped the cancel delay with replacements that it withdrew](core-withdrawn-replacements-skip-cancel-delay.md)
+- [A courier misjudges its line, and never leaves it](courier-misjudges-its-line.md)
 - [Crossing replacements jammed a market](crossing-replacements-jam-a-market.md)
 - [Two brokers that were cut off together had an order refused](cut-off-brokers-refuse-an-order.md)
 - [A member that is cut off treats accounts as public](cut-off-member-keeps-accounts-public.md)
@@ -308,6 +308,7 @@ A file may still note a small limit of its fix.
 - [The first question after damage to three chronicles got "cannot tell"](damaged-chronicles-cannot-tell.md)
 - [A switch fired after timely renewals, when its group's clocks stepped ahead](dated-renewal-fires-early-after-a-step.md)
 - [A member that was known to be dead was waited for](dead-member-is-waited-for.md)
+- [Replacing a dead member dropped the auditor](dead-members-successor-drops-the-auditor.md)
 - [A dead session's quote traded after an outage](dead-sessions-quote-trades-after-an-outage.md)
 - [A firm's stale sweeps got its lone sweeps refused](debts-refuse-lone-sweeps.md)
 - [`market delist` now and then ends the wrong market, and fails](delisting-misses-a-successor.md)
@@ -336,12 +337,16 @@ A file may still note a small limit of its fix.
 - [Tiny accounts filled the room for early reductions](dust-fills-the-room-for-reductions.md)
 - [One key's reductions slowed a broker's other orders](early-reduction-slows-a-broker.md)
 - [Any number of early reductions could lapse in one commit](early-reductions-lapse-in-one-commit.md)
+- [An edit that was sent as a cut began lost its offer](edit-at-a-cut-loses-its-offer.md)
 - [An edit called untraded size filled, and dropped it](edit-calls-untraded-size-filled.md)
 - [The second edit of a chain counted lots that had not traded](edit-counts-picks-that-came-back.md)
 - [An edit holds behind an order that waits, and no instant exchange explains the race](edit-holds-behind-a-waiting-order.md)
 - [A chained edit counts a pick whose fill has aborted](edit-in-doubt-counts-an-aborted-pick.md)
 - [An edit that met a fill in doubt never counted it](edit-in-doubt-never-counts-its-fill.md)
+- [An edit was placed after its key was revoked, or its market halted](edit-is-placed-after-a-revocation.md)
+- [An edit that still waited as an outage ended lost its turn](edit-loses-its-turn-at-a-healing.md)
 - [A different edit passed for a repeat](edit-of-a-replacement-passes-for-a-repeat.md)
+- [An edit passed an earlier reduction, and the audit failed](edit-passes-an-earlier-reduction.md)
 - [One replacement spent the funds that were set aside for another](edit-spends-another-edits-funds.md)
 - [An edit that ended its offer and placed nothing passed for a success](edit-that-places-nothing-passes-for-done.md)
 - [An edit was told that there was nothing to replace, and nothing had traded](edit-told-its-offer-had-traded.md)
@@ -350,6 +355,7 @@ A file may still note a small limit of its fix.
 - [A cancel took an offer from an order that had come to rest across it](end-passes-a-resting-order.md)
 - [A cancel passes an order that needs over 3.5 s for its owner's offers](end-passes-order-behind-many-own-offers.md)
 - [A cancel passed a sweep that waited in another market](end-passes-sweep-in-another-line.md)
+- [An edit that had ended was answered as resting](ended-edit-is-answered-as-resting.md)
 - [An ended offer was read as open](ended-offer-is-read-as-open.md)
 - [An offer that had ended blocked its market for as long as a sweep held it](ended-offer-stays-tied.md)
 - [An expired grant left a bot's orders live, with no way to cancel them](expired-key-cannot-cancel.md)
@@ -412,6 +418,7 @@ A file may still note a small limit of its fix.
 - [A FIX Logon that reset lost the fills that were sent and not read](fix-reset-loses-unread-fills.md)
 - [A FIX gateway traded on with nothing to cancel after it](fix-runs-on-without-its-warden.md)
 - [The second of two mass cancels ran again after a kill](fix-second-mass-cancel-runs-twice.md)
+- [The FIX gateway sent a maker's two edits in turn](fix-sends-two-edits-in-turn.md)
 - [fix-short-admit-window: a short admit window refused every request](fix-short-admit-window.md)
 - [fix-slow-reader-loses-missed-fills: a client that read steadily lost 8,000 fills](fix-slow-reader-loses-missed-fills.md)
 - [A FIX gateway placed orders whose client had gone](fix-start-places-cancelled-orders.md)
@@ -436,6 +443,7 @@ A file may still note a small limit of its fix.
 - [Another firm saw private orders, as their gateway](gateway-sees-private-orders.md)
 - [A key with grants in two assets of three could not learn that a client id was unused](granted-key-is-never-told-not-found.md)
 - [A granted key lost its answers beside a stopped group](granted-key-loses-answers-beside-a-stopped-group.md)
+- [A group stays short of space after a flood has gone](group-stays-short-after-a-flood.md)
 - [A gtc that misses another takes effect in parts](gtc-acts-in-parts.md)
 - [An offer that gave way was hidden from a gtc, but not from a later ioc](gtc-misses-an-offer-that-gives-way.md)
 - [A network that was half upgraded had no panel](half-upgraded-network-has-no-panel.md)
@@ -501,6 +509,7 @@ A file may still note a small limit of its fix.
 - [A later edit passed a reduction](later-edit-passes-reduction.md)
 - [The later of two offers at one price traded first](later-offer-at-one-price-trades-first.md)
 - [A later order took an offer that an older one could not have](later-order-takes-offer-that-gives-way.md)
+- [A later sweep took lots that a waiting order needed](later-sweep-takes-a-waiting-orders-lots.md)
 - [Python's last orders had holes once one asset had pruned](latest-orders-skip-the-pruned-side.md)
 - [A repeated CCXT edit by name said that the order was not found](lead-ccxt-edit-retry-says-not-found.md)
 - [An order traded after its retry was refused](lead-ccxt-rejected-retry-then-trades.md)
@@ -564,6 +573,7 @@ A file may still note a small limit of its fix.
 - [A look-up by client id waits for a try that its own cancel has barred](lookup-waits-for-a-try-that-is-barred.md)
 - [A race's loser waited for a sweep that it had not lost to](loser-waits-for-a-sweep.md)
 - [A race's losers were told that an offer had gone, and it stayed open](losers-told-gone-too-soon.md)
+- [A link that loses packets is slow to get its courier](lossy-link-is-slow-to-get-its-courier.md)
 - [A maker could call off an admitted edit](maker-calls-off-an-admitted-edit.md)
 - [`market open` said that it waited for a group that had decided](market-open-says-it-waits.md)
 - [A market order was priced from a watched book of any age](market-order-is-priced-from-an-old-watch.md)
@@ -583,6 +593,7 @@ A file may still note a small limit of its fix.
 - [A new retention deleted all history](new-retention-deletes-all-history.md)
 - [With no lease, no cancel was sent to an added asset](no-cancel-in-added-asset.md)
 - [A member that fetched history refused its operator's commands](no-commands-while-history-is-fetched.md)
+- [An offer traded for a while after its switch was due](offer-trades-after-its-switch.md)
 - [A backup of format 1 that `rsync` restored was not taken to be old](ofix-rsync-restore-is-not-doubted.md)
 - [An old firing counted for an asset that joined](old-firing-counts-for-a-newcomer.md)
 - [A moved member was convicted when its old host started again](old-host-starts-after-a-move.md)
@@ -803,6 +814,7 @@ A file may still note a small limit of its fix.
 - [The repeat of an edited order was called another action](repeat-of-an-edited-order-is-called-another.md)
 - [The repeat of a payment with `--save` looked failed](repeat-with-save-fails.md)
 - [Repeats of large batches timed out](repeated-batches-time-out.md)
+- [A repeated `edit` said that its answer was pruned](repeated-edit-is-called-pruned.md)
 - [The repeat of an edit failed while one listed broker was down](repeated-edit-needs-every-broker.md)
 - [A repeated read jammed all reads of one group at a broker](repeated-read-jams-a-brokers-questions.md)
 - [A call that repeated another's URL at once got its private answer](repeated-url-gets-anothers-answer.md)
@@ -814,6 +826,7 @@ A file may still note a small limit of its fix.
 - [A request that is too new for its group holds up a mass cancel](request-too-new-for-its-group-holds-up-cancels.md)
 - [Withdrawals went on to a leaked reserve key](reserve-key-cannot-be-replaced.md)
 - [`resolve` said that a paid transfer had moved nothing](resolve-says-a-paid-transfer-moved-nothing.md)
+- [`resolve` said that a paid transfer's repeat never ran](resolve-says-a-repeat-never-ran.md)
 - [A member never saved a checkpoint that it passed after the others had restarted](restart-forgets-vote-on-a-checkpoint.md)
 - [A group stopped for good when a seal was ordered again across a restart](restart-withholds-parts-of-a-repeated-seal.md)
 - [A resting spare shuns its nearest mate](resting-spare-shuns-its-nearest-mate.md)
@@ -830,10 +843,14 @@ A file may still note a small limit of its fix.
 - [A key kept its owner from setting sessions' switches for good](revoked-key-keeps-the-room-for-switches.md)
 - [A revoked key still bars its owner's program](revoked-key-still-bars-a-program.md)
 - [A revoked key still ended its offer, and revocations piled up in a cut](revoked-key-still-ends-its-offer.md)
+- [A revoked key's order outlasted a cancel-all](revoked-keys-order-outlasts-a-cancel-all.md)
 - [A revoked key's early reduction ran later](revoked-keys-reduction-runs-later.md)
 - [With no lease, the Rust client never sent a sealed cancel](rust-sealed-cancel-needs-a-lease.md)
 - [With no lease, a stop in one market or a reduction was not sent](rust-stop-cannot-learn-its-market.md)
+- [A sale at the end of a cut missed the price of an answered bid](sale-at-the-end-of-a-cut-misses-a-bid.md)
+- [A sale was refused for a bid that had been cancelled](sale-is-refused-for-a-cancelled-bid.md)
 - [A call at another broker got the owner's private answer](same-url-at-another-broker.md)
+- [A bid that had been answered as saved closed as contended](saved-bid-is-closed-as-contended.md)
 - [A bid that was saved in a cut waits at the healing, and is passed](saved-bid-waits-and-is-passed.md)
 - [One member that dropped seals barred every taker of an honest broker](seal-dropper-bars-all-takers.md)
 - [A sealed cancel by client id showed the hidden key](sealed-cancel-shows-key.md)
@@ -852,6 +869,7 @@ A file may still note a small limit of its fix.
 - [One short disk beside a far member stopped new business](short-disk-beside-a-far-member.md)
 - [One faulty member could have its group begin format 7 from the short export](short-export-is-taken.md)
 - [One silent group kept a short switch from firing in every market](short-switch-waits-for-every-market.md)
+- [A beat that got shorter held a vote back](shorter-beat-holds-back-a-vote.md)
 - [One silent broker kept Python from sending an expired key's cancel](silent-broker-bars-an-expired-keys-cancel.md)
 - [A post-only offer that would have taken was closed as a self-trade](sim-post-only-closed-as-self-trade.md)
 - [A client gave up on a sound group when some brokers could not reach it](sim-sound-group-looks-crowded.md)
@@ -861,15 +879,18 @@ A file may still note a small limit of its fix.
 - [A price with a slipped digit passed if nothing faced it](slipped-digit-passes-an-empty-side.md)
 - [History was fetched in small pages from a member that was only far away](slow-keeper-gives-small-pages.md)
 - [A sweep that died on a slow network was given up with half its time left](slow-sweep-given-up-early.md)
+- [A spare that is many seconds behind was called ready](spare-far-behind-is-called-ready.md)
 - [A spare that was behind fetched three copies of what it lacked](spare-fetches-three-copies.md)
 - [Founders that split between two assets bar both](split-approvals-bar-both-assets.md)
 - [A statement that a spreadsheet had saved failed to verify](spreadsheet-spoils-a-statement.md)
 - [Staging an upgrade fills a small disk](staging-fills-a-short-disk.md)
 - [A stop that outlasted a stall left out a new asset](stall-hides-a-new-asset-from-a-stop.md)
+- [A stalled book held up a batch's order in another market](stalled-group-holds-a-batchs-sound-order.md)
 - [A statement named no signer for a cancel-all](statement-hides-who-cancelled-all.md)
 - [A statement called an edited order "edit of ..."](statement-shows-an-edits-own-id.md)
 - [A statement from a time left out half of a later trade](statement-since-skips-a-trade.md)
 - [A statement verified with a changed memo or client id](statement-verifies-with-a-changed-reference.md)
+- [A statement verified without its warning of fills in doubt](statement-verifies-without-its-doubt.md)
 - [A true statement that was saved with semicolons does not verify](statement-with-semicolons-fails.md)
 - [`status` calls a rebuilt group stopped while it trades](status-calls-a-rebuilt-group-stopped.md)
 - [`status` calls a working group down](status-calls-a-working-group-down.md)
@@ -879,6 +900,8 @@ A file may still note a small limit of its fix.
 - [A test of the store failed now and then](store-test-deletes-its-file-for-a-moment.md)
 - [A stranger fills history in another's name](stranger-fills-history-in-anothers-name.md)
 - [A stranger held up a cancel for 19 s, and bought the offer](stranger-holds-up-a-cancel.md)
+- [A stranger's cancels fill a group's disks](strangers-cancels-fill-the-disks.md)
+- [Strangers flush a retention by reads, waits and switches](strangers-flush-a-retention-three-more-ways.md)
 - [A market's successor broke retries, cursors, streams and halts](successor-breaks-retries-cursors-and-halts.md)
 - [A sweep on both sides of a market and a gtc waited for each other for two seconds](sweep-and-gtc-wait-for-each-other.md)
 - [A sweep dated a trade after its bid had expired](sweep-dates-a-trade-after-an-expiry.md)
@@ -886,6 +909,7 @@ A file may still note a small limit of its fix.
 - [A sweep filled after a cancel by its client id had found none](sweep-fills-after-its-cancel-by-client-id.md)
 - [A sweep was given up while it still had time to try again](sweep-given-up-in-its-last-pause.md)
 - [A sweep for 5 was refused while the book showed 10](sweep-is-told-too-little-is-offered.md)
+- [A sweep of one book took a later offer at its price](sweep-of-one-book-passes-an-older-offer.md)
 - [A sweep paid 150 while lots stood at 101, and the audit passed it](sweep-pays-far-past-free-offers.md)
 - [A switch of just 4.5 s could be a millisecond late](switch-of-4500-ms-is-late.md)
 - [Switches that fired amid fills took gigabytes](switches-amid-fills-fill-memory.md)
@@ -894,11 +918,14 @@ A file may still note a small limit of its fix.
 - [Deleting an old folder of staged programs lost a quiet group's ledger](tidied-upgrade-folder-loses-the-ledger.md)
 - [A transfer's client id ends with its key](transfer-id-ends-with-its-key.md)
 - [A copy of a directory of format 5 started beside its twin](twin-check-skipped-at-the-upgrade.md)
+- [A maker that moved both quotes at once lost its bid](two-edits-sent-together-lose-a-quote.md)
 - [Two members that are rebuilt at new addresses never rejoin](two-moved-members-never-rejoin.md)
 - [Two replacements drop the auditor](two-replacements-drop-the-auditor.md)
 - [A proof of a cancel that never was said that history is not kept](uncancelled-order-called-pruned.md)
 - [The systemd unit cannot start a peer that was set up by the manual](unit-cannot-find-the-genesis-file.md)
 - [No test ran a peer under the example unit's limits](unit-limits-were-never-tried.md)
+- [An unreadable `began-with` keeps a peer from starting](unreadable-began-with-stops-a-peer.md)
+- [A call that sent nothing got another action's id](unsent-call-gets-another-actions-id.md)
 - [After the upgrade, a retry of a full-size replacement was called another action](upgrade-disowns-full-size-retry.md)
 - [An upgrade lost halts and admissions, and cut newcomers off](upgrade-drops-listings-and-newcomers.md)
 - [An import forgot that an offer gave way to its owner's order](upgrade-forgets-that-an-offer-gives-way.md)
@@ -915,6 +942,7 @@ A file may still note a small limit of its fix.
 - [An order that had waited was both before and after another](waiter-is-both-before-and-after.md)
 - [A peer that was process 1 ignored a stop while it waited](waiting-container-ignores-stop.md)
 - [A waiting edit cost the bids of an outage their turn](waiting-edit-costs-saved-bids-their-turn.md)
+- [An expired edit showed in a book, and a cancel missed an edit's old market](waiting-edit-is-missed-or-shown.md)
 - [An ioc that had waited sold at 96, past a bid at 100](waiting-order-passes-a-later-sweeps-pick.md)
 - [Waiting replacements slowed every commit](waiting-replacements-slow-every-commit.md)
 - [Two waits for sweeps ended at the wrong time](waits-for-sweeps-had-wrong-ends.md)

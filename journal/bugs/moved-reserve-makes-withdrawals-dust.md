@@ -1,6 +1,6 @@
 # After the guide's steps for a leaked reserve key, withdrawals counted as dust
 
-**Fixed.** A tester found it with `user7-closed-reserve-makes-withdrawals-dust`.
+**Partly fixed.** A tester found it with `user7-closed-reserve-makes-withdrawals-dust`.
 
 **How it showed.** An issuer closed its reserve of EUR 10^12, and moved that to a new account. Past the 256th payment of EUR 15 to that account in a day, those with a memo were refused as `too_small`. Those with none were paid, but shown as one sum, with no payer.
 

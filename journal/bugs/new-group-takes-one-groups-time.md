@@ -1,6 +1,6 @@
 # A new group with right clocks took the time of one group whose clocks are behind
 
-**Fixed.** Found by reading [the port of a tester's script](../1450-the-earlier-testers-scripts.md#a-second-reading-of-the-ports), which had met it in two runs and then made its fault smaller.
+**Partly fixed.** Found by reading [the port of a tester's script](../1450-the-earlier-testers-scripts.md#a-second-reading-of-the-ports), which had met it in two runs and then made its fault smaller.
 
 **How it shows.** A network of two groups starts for the first time. All of EUR's clocks are 30 minutes behind, and BTC's are right. BTC's certified time is then 30 minutes behind too. With 8 minutes it is right. The script stopped there, so nobody saw how long that lasts or what it costs. By reading, the members go on bearing each other out, and offers and keys end that much late.
 

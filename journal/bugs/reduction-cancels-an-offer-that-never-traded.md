@@ -1,6 +1,6 @@
 # A reduction cancelled an offer that never traded
 
-**Fixed.** A tester's recorded load found it, and `record9-reduction-cancels-an-ask-that-never-traded` shows it with one cut.
+**Partly fixed.** A tester's recorded load found it, and `record9-reduction-cancels-an-ask-that-never-traded` shows it with one cut.
 
 **How it showed.** An ioc picked 6 lots of an ask of 10, and its fill failed. The maker reduced the ask to 5 meanwhile, and lost all of it.
 

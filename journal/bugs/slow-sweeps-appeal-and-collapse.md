@@ -1,6 +1,6 @@
 # Slow sweeps appealed to the panel, and that collapsed the network
 
-**Partly fixed.** The collapse is gone in the simulator and the engine's tests. Real peers on a starved host make more fills, but hold their locks for longer.
+**Partly fixed.** The collapse is gone in the simulator, in the engine's tests and [on forty machines](../1640-format-8-on-forty-machines.md#other-loads-and-faults). Real peers on a starved host make more fills, but hold their locks for longer.
 
 **Found by** a tester, on forty machines and with `stress7-slow-sweeps-appeal-and-collapse`. With no fault, two thirds of takers failed and funds were locked for 14 to 21 s.
 
