@@ -2,7 +2,9 @@
 
 import asyncio
 import json
-from contextlib import aclosing, suppress
+import signal
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
 
 import pytest
@@ -109,26 +111,48 @@ async def test_a_new_name_has_the_whole_timeout_to_be_looked_up(
         await (order() if what == "market" else client.transfer("TIN", 1, client.account))
 
 
-async def test_a_broker_with_no_seat_moves_a_session_from_a_peer_that_censors(
-    dev: Dev, trader: NewTrader
-) -> None:
-    words = "broker", "--genesis", dev.genesis, "--http", "127.0.0.1:0", "--via", "GOLD/0"
+@asynccontextmanager
+async def seatless(dev: Dev, via: str) -> AsyncIterator[str]:
+    words = "broker", "--genesis", dev.genesis, "--http", "127.0.0.1:0", "--via", via
     broker = await asyncio.create_subprocess_exec(BINARY, *words, stderr=asyncio.subprocess.PIPE)
     try:
         assert broker.stderr
-        url = "http://" + json.loads(await broker.stderr.readline())["http"]
+        yield "http://" + json.loads(await broker.stderr.readline())["http"]
+    finally:
+        broker.terminate()
+        await broker.communicate()
+
+
+async def test_a_broker_with_no_seat_moves_a_session_from_a_peer_that_censors(
+    dev: Dev, trader: NewTrader, stack: ExitStack
+) -> None:
+    async with seatless(dev, "GOLD/0,EUR/0") as url:
+        # So the session begins at the first peer.
+        dev.signal(4, signal.SIGSTOP)
+        stack.callback(dev.signal, 4, signal.SIGCONT)
         client = await trader([url], timeout=60)
         order = await client.create_order(MARKET, "limit", "sell", 1, 900)
+        dev.signal(4, signal.SIGCONT)
         dev.inject(8, {"lie": "censor"})
+        stack.callback(dev.inject, 8, {"lie": None})
         judge = hl.Client(dev.network, dev.urls[:4], client._key)
         async with asyncio.timeout(120), judge:
             while await judge.fetch_open_orders(MARKET):
                 with suppress(hl.OutcomeUnknown, hl.Unavailable, hl.OrderNotFound):
                     await client.cancel_order(order.id)
-    finally:
-        dev.inject(8, {"lie": None})
-        broker.terminate()
-        await broker.communicate()
+
+
+async def test_a_seatless_broker_keeps_to_its_peers(
+    dev: Dev, trader: NewTrader, stack: ExitStack
+) -> None:
+    async with seatless(dev, "GOLD/0") as url:
+        client = await trader([url])
+        await client.fetch_balance()
+        dev.signal(8, signal.SIGSTOP)
+        stack.callback(dev.signal, 8, signal.SIGCONT)
+        async with hl.Client(dev.network, [url], client._key, timeout=8) as later:
+            with pytest.raises(hl.Unavailable):
+                await later.fetch_balance()
 
 
 async def test_a_market_order_is_not_priced_from_a_watch_that_has_fallen_behind(

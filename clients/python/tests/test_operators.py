@@ -169,16 +169,13 @@ def test_a_command_that_reads_names_the_group_that_is_down(
     assert "--opening" not in error
 
 
-@known("a client turns to any member")
-def test_known_issue_a_client_keeps_to_the_broker_that_it_was_given(
-    dev: Founded, stack: ExitStack
-) -> None:
+def test_a_client_keeps_to_the_broker_that_it_was_given(dev: Founded, stack: ExitStack) -> None:
     members = json.loads(dev.genesis.read_text())["assets"][2]["members"]
     seat = [it["firm"] for it in members].index(dev.members[8].name)
     stop_for_the_test(dev, dev.members[8:9], stack)
     files = "--genesis", dev.genesis, "--key", dev.key("carol")
-    if "BTC" in run("balances", *files, "--broker", f"GOLD/{seat}", check=False):
-        raise Shown
+    assert "BTC" not in run("balances", *files, "--broker", f"GOLD/{seat}", check=False)
+    assert "BTC" in run("balances", *files, "--broker", f"GOLD/{seat},EUR/0")
 
 
 @known("a grant in the asset that pays is enough to buy")

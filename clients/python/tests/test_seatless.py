@@ -17,6 +17,8 @@ from test_listings import add_tin, decide
 
 import harbourline as hl
 
+VIA = "BTC/0,BTC/1,BTC/2,BTC/3"
+
 
 def for_tests(folder: Path, program: str | Path = BINARY) -> Founded:
     spec = "test_network = true\n" + SPEC
@@ -46,7 +48,7 @@ def dev(
     """Its clients know only the seatless broker, which starts with the peer BTC/0."""
     network = getattr(request, "param", Founded)(tmp_path_factory.mktemp("seatless"))
     command = [BINARY, "broker", "--genesis", network.genesis, "--http", "127.0.0.1:0"]
-    with subprocess.Popen([*command, "--via", "BTC/0"], stderr=subprocess.PIPE) as broker:
+    with subprocess.Popen([*command, "--via", VIA], stderr=subprocess.PIPE) as broker:
         try:
             assert broker.stderr
             network.urls = ["http://" + json.loads(broker.stderr.readline())["http"]]

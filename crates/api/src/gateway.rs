@@ -175,7 +175,6 @@ impl Gateway {
         };
         let config = Config {
             brokers,
-            roam: local.is_none(),
             local,
             seeds,
             roster_file,

@@ -68,7 +68,7 @@ pub struct Setup {
 pub enum Host {
     /// The peer itself, with its key and an address at which this machine reaches it.
     Peer(Member),
-    /// A trader or a firm with no seat, who turns to other peers if these fail. Both are as in the client's config.
+    /// A trader or a firm with no seat, who uses only these peers, or with none any. Both are as in the client's config.
     Seatless { brokers: Vec<PeerId>, seeds: Vec<String> },
 }
 

@@ -27,10 +27,10 @@ impl Upstreams {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).insert(peer, Instant::now());
     }
 
-    /// Prefers the peers that the broker itself uses, since its operator may have named them.
+    /// Prefers the peers that the broker itself uses, and keeps to any that its operator has listed.
     pub async fn open(&self, client: &Client) -> io::Result<(PeerId, Session)> {
         let in_use = client.answering_brokers().await;
-        let mut peers = Vec::from_iter(client.genesis().peers());
+        let mut peers = client.allowed_brokers();
         peers.shuffle(&mut rand::rng());
         {
             let stuck = self.0.lock().unwrap_or_else(PoisonError::into_inner);

@@ -47,7 +47,8 @@ impl Dev {
 
     fn client(&self, broker: u16) -> Client {
         let genesis = std::fs::read_to_string(self.path("genesis.json")).unwrap();
-        let config = client::Config { brokers: vec![PeerId(broker)], ..Default::default() };
+        let config =
+            client::Config { brokers: vec![PeerId(broker)], roam: true, ..Default::default() };
         Client::connect(Arc::new(Genesis::from_json(&genesis).unwrap()), config).unwrap()
     }
 
@@ -169,7 +170,7 @@ async fn a_watch_misses_no_delta_whether_its_broker_gateway_or_member_serves_a_s
 #[tokio::test]
 async fn a_forged_record_is_not_taken_for_a_pruned_one() {
     let (dev, seller) = (Dev::start().await, Trader::new(trader_key(0)));
-    let config = client::Config { brokers: vec![PeerId(8)], roam: false, ..Default::default() };
+    let config = client::Config { brokers: vec![PeerId(8)], ..Default::default() };
     let client = Client::connect(dev.client(8).genesis().clone(), config).unwrap();
     let at = client.place(&seller, order(Side::Sell, 100, TimeInForce::Gtc)).await.unwrap().at;
     dev.inject(8, Fault::Lie(Some(Lie::Forge)));

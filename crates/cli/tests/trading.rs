@@ -625,10 +625,8 @@ fn a_proof_needs_no_help_from_any_one_member() {
     for peer in 0..4 {
         api.signal(peer, Signal::STOP);
         let id = offer["id"].as_str().unwrap();
-        assert_eq!(
-            run(&format!("prove claims {id} --broker BTC/{peer} --timeout 1m"))["holds"],
-            true
-        );
+        let brokers = format!("--broker BTC/{peer},BTC/0,BTC/1,BTC/2,BTC/3");
+        assert_eq!(run(&format!("prove claims {id} {brokers} --timeout 1m"))["holds"], true);
         api.signal(peer, Signal::CONT);
     }
 }

@@ -15,9 +15,10 @@ pub const VALID_FOR_MS: Millis = 15_000;
 /// A client's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The brokers to stay connected to. The first is used until it fails.
+    /// The brokers to stay connected to. The first is used until it fails. With none, it uses any.
     pub brokers: Vec<PeerId>,
-    /// Whether to turn to other brokers of the network when these are too few or fail.
+    /// Whether to turn to other brokers of the network when these are too few or fail. Their firms
+    /// then see the account and its orders.
     pub roam: bool,
     /// How long after signing an action may still be admitted.
     pub valid_for_ms: Millis,
@@ -35,11 +36,18 @@ pub struct Config {
     pub by_url: Option<crate::ByUrl>,
 }
 
+impl Config {
+    /// Whether a client may turn to brokers other than those that it was given.
+    pub fn roams(&self) -> bool {
+        (self.roam || self.brokers.is_empty()) && self.by_url.is_none()
+    }
+}
+
 impl Default for Config {
     fn default() -> Config {
         Config {
             brokers: Vec::new(),
-            roam: true,
+            roam: false,
             valid_for_ms: VALID_FOR_MS,
             max_pending: 2_000_000,
             local: None,

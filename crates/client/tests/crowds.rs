@@ -324,7 +324,7 @@ fn an_order_leaves_a_line_that_stands_still_in_time_to_ask_another() {
 async fn a_client_whose_turns_are_long_reads_in_each_all_that_has_come() {
     // It answers each read with a frame of its own.
     let served = Served::start(Manner::Deny).await;
-    let config = Config { brokers: vec![PeerId(0)], roam: false, ..Config::default() };
+    let config = Config { brokers: vec![PeerId(0)], ..Config::default() };
     let mut driver = Driver::new(served.brokers().ledger.genesis.clone(), config).unwrap();
     for _ in 0..1_500 {
         let now = driver.now();

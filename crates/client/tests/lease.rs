@@ -28,7 +28,7 @@ struct Stage {
 impl Stage {
     fn new(reach: u16) -> Stage {
         let genesis = fixture::small_network(GROUPS, 1, 1).0;
-        let config = Config { brokers: vec![BROKER], roam: false, ..Config::default() };
+        let config = Config { brokers: vec![BROKER], ..Config::default() };
         let core = Core::new(genesis.clone(), config, [1; 32]);
         let now = Now { monotonic: 0, wall: 1_000_000 * MINUTE };
         Stage { genesis, core, now, reach, pinned: Vec::new(), questions: 0, plain: Vec::new() }

@@ -24,6 +24,9 @@ pub struct Config {
     pub data_dir: PathBuf,
     #[serde(default = "Config::default_comp_id")]
     pub comp_id: String,
+    /// The seats of the only brokers to use, such as `BTC/0`. With none, it uses any.
+    #[serde(default)]
+    pub brokers: Vec<String>,
     /// By the client's SenderCompID.
     pub sessions: BTreeMap<String, SessionConfig>,
 }
@@ -68,9 +71,11 @@ impl Config {
         Ok(Arc::new(read().with_context(|| format!("reading {}", self.genesis.display()))?))
     }
 
-    pub(crate) fn client(&self) -> harbourline_client::Config {
+    pub(crate) fn client(&self, genesis: &Genesis) -> Result<harbourline_client::Config> {
+        let seats = self.brokers.iter().map(|name| harbourline_link::parse_seat(genesis, name));
+        let brokers = seats.collect::<Result<_, _>>().context("brokers")?;
         let roster_file = Some(roster_file::beside(&self.genesis));
-        harbourline_client::Config { roster_file, ..Default::default() }
+        Ok(harbourline_client::Config { brokers, roster_file, ..Default::default() })
     }
 
     pub(crate) fn journal(&self, session: &str) -> PathBuf {

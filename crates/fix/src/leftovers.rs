@@ -71,7 +71,8 @@ pub async fn cancel(config: &Config, found: Vec<Result<Leftovers>>) -> Result<()
     if found.is_empty() {
         return Ok(());
     }
-    let client = Client::connect(config.read_genesis()?, config.client())?;
+    let genesis = config.read_genesis()?;
+    let client = Client::connect(genesis.clone(), config.client(&genesis)?)?;
     let cancel = |found: Result<Leftovers>| {
         let client = client.clone();
         async move { found?.cancel(client).await }

@@ -87,7 +87,7 @@ impl Gateway {
             let (sender, events) = mpsc::channel(UNREAD_EVENTS);
             let role =
                 if settings.key.is_some() { Role::Trader } else { Role::DropCopy(names.clone()) };
-            let network = (genesis.clone(), config.client());
+            let network = (genesis.clone(), config.client(&genesis)?);
             let mut trading = Trading::new(network, (role, state.account, key), sender.clone());
             trading.switch = settings.cancel_on_disconnect.then(Switch::default);
             trading.quotes = settings.quotes;

@@ -79,7 +79,7 @@ impl Net {
         tuning: &Tuning,
         disclosures: BTreeMap<PeerId, Disclosure>,
     ) -> Net {
-        let config = Config { brokers: brokers.to_vec(), ..Config::default() };
+        let config = Config { brokers: brokers.to_vec(), roam: true, ..Config::default() };
         let mut client = Core::new(genesis.clone(), config, [7; 32]);
         // It is as old as the network, which has made no commit.
         genesis

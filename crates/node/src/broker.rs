@@ -18,7 +18,7 @@ pub struct Args {
     /// Where to serve, such as 127.0.0.1:8400
     #[arg(long, value_name = "ADDRESS")]
     http: SocketAddr,
-    /// The peers to use first, such as BTC/0; others take over if they fail [default: any]
+    /// The only peers to use, such as BTC/0,EUR/1; the next takes over if one fails [default: any]
     #[arg(long, value_name = "ASSET/SEAT", value_delimiter = ',')]
     via: Vec<String>,
     /// Any running peer, to learn from it where the members are now

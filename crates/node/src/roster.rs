@@ -109,8 +109,7 @@ impl Keeper {
         };
         if lacks_charter() {
             let (brokers, local) = (vec![self.own.0], Some(self.own.clone()));
-            let config =
-                harbourline_client::Config { brokers, local, roam: false, ..Default::default() };
+            let config = harbourline_client::Config { brokers, local, ..Default::default() };
             let learn =
                 async { anyhow::Ok(Client::connect(known.clone(), config)?.learn_assets().await?) };
             tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(learn)?;

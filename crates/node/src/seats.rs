@@ -1,11 +1,11 @@
 //! Which network a config names, and which seat in it.
 
 use crate::Config;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use harbourline_link::keyfile;
 use harbourline_peer::Setup;
 use harbourline_types::{
-    Disclosure, Genesis, NetworkId, Newcomer, OPENING_FILE, OpeningFile, PeerId, PublicKey, Seat,
+    Disclosure, Genesis, NetworkId, Newcomer, OPENING_FILE, OpeningFile, PeerId, PublicKey,
 };
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -53,12 +53,7 @@ pub fn seat_name(genesis: &Genesis, peer: PeerId) -> String {
 
 /// The reverse of [`seat_name`].
 pub fn parse_seat(genesis: &Genesis, name: &str) -> Result<PeerId> {
-    let parts = name.rsplit_once('/');
-    let parts =
-        parts.and_then(|(symbol, n)| Some((symbol, Seat::ALL.get(n.parse::<usize>().ok()?)?)));
-    let (symbol, seat) = parts
-        .ok_or_else(|| anyhow!("the seat {name:?} should be an asset and 0 to 3, such as BTC/2"))?;
-    Ok(PeerId::new(genesis.find_asset(symbol)?.0, *seat))
+    Ok(harbourline_link::parse_seat(genesis, name)?)
 }
 
 /// Where a peer with this published address listens: on all interfaces, unless it is loopback. A name

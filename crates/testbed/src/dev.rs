@@ -114,6 +114,7 @@ fn start_fix_gateway(dir: &Path) -> anyhow::Result<SocketAddr> {
         listen: (LOOPBACK, 0).into(),
         data_dir: dir.join("setup/fix"),
         comp_id: harbourline_fix::Config::default_comp_id(),
+        brokers: Vec::new(),
         sessions: TRADERS[..2].iter().map(session).collect(),
     })?;
     let address = gateway.address()?;

@@ -17,7 +17,10 @@ const READS_AT_ONCE: usize = 64;
 /// A runtime on the calling thread, with a client of `brokers` for it to drive.
 pub fn client(genesis: &Arc<Genesis>, brokers: Vec<PeerId>) -> anyhow::Result<(Runtime, Driver)> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    Ok((runtime, Driver::new(genesis.clone(), Config { brokers, ..Config::default() })?))
+    Ok((
+        runtime,
+        Driver::new(genesis.clone(), Config { brokers, roam: true, ..Config::default() })?,
+    ))
 }
 
 pub struct Visitor {

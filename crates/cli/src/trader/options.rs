@@ -81,7 +81,7 @@ impl Offline {
 /// The way to the network.
 #[derive(Args)]
 pub struct Route {
-    /// The broker to use first, such as BTC/0; others take over if it fails [default: any]
+    /// The only brokers to use, such as BTC/0,EUR/1; the next takes over if one fails [default: any]
     #[arg(long, value_name = "ASSET/SEAT", env = "HARBOURLINE_BROKER", value_delimiter = ',', help_heading = HEADING)]
     broker: Vec<String>,
     /// Any running peer, to learn from it where the members are now

@@ -354,6 +354,7 @@ async fn a_bid_is_saved_and_a_quote_is_answered_while_their_keeper_is_paused() {
     let api = Api::start();
     let config = harbourline_client::Config {
         brokers: (4..8).map(harbourline_types::PeerId).collect(),
+        roam: true,
         ..Default::default()
     };
     let client = Client::connect(api.genesis.clone(), config).unwrap();

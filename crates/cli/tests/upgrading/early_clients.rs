@@ -17,7 +17,7 @@ async fn every_kind_of_request_runs_before_during_and_after_an_upgrade() {
     let key = harbourline_link::keyfile::load(&rig.network.path("maker")).unwrap();
     let maker = Trader::new(key.clone());
     let through = |broker| {
-        let config = Config { brokers: vec![PeerId(broker)], ..Config::default() };
+        let config = Config { brokers: vec![PeerId(broker)], roam: true, ..Config::default() };
         Client::connect(genesis.clone(), config).unwrap().with_timeout(Duration::from_secs(10))
     };
     // Gives the request as the ledger has it.
@@ -85,7 +85,8 @@ async fn an_older_broker_serves_the_history_of_an_upgraded_group() {
     let limit = genesis.parse_limit("BTC/EUR", Side::Sell, "0.001", "70000").unwrap();
     let genesis = std::sync::Arc::new(genesis);
     let [own, far] = [0..4, 8..12].map(|peers| {
-        let config = Config { brokers: peers.map(PeerId).collect(), ..Config::default() };
+        let config =
+            Config { brokers: peers.map(PeerId).collect(), roam: true, ..Config::default() };
         Client::connect(genesis.clone(), config).unwrap().reading_as(&maker)
     });
     let mut watch = far.watch_account(BTC, account, None).await.unwrap();

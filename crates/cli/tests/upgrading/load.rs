@@ -12,7 +12,10 @@ fn order_of(taker: &str) -> (&'static str, [i64; 3]) {
     match taker {
         "buyer" => ("buy BTC/EUR 0.001 60000 --tif fok", [1, -60, 0]),
         "sweeper" => ("sweep buy_BTC/EUR_0.001_60000 buy_GOLD/EUR_1_20", [1, -80, 1]),
-        _ => ("sell GOLD/EUR 1 10 --tif fok --broker GOLD/0 --force", [0, 10, -1]),
+        _ => (
+            "sell GOLD/EUR 1 10 --tif fok --broker GOLD/0,GOLD/1,GOLD/2,GOLD/3 --force",
+            [0, 10, -1],
+        ),
     }
 }
 

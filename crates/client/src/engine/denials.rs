@@ -1,5 +1,5 @@
-//! Hears out the other URLs before a caller is told what some have denied. No denial can be proved, and
-//! nothing shows who is behind a URL, so those that agree may all be liars.
+//! Hears out the other listed brokers before a caller is told what some have denied. No denial can be
+//! proved, and those that agree may all be liars.
 
 use super::Core;
 use super::broker::Broker;

@@ -1,9 +1,11 @@
 //! Follows the replacement of members, and decides whose signatures still count (T1, T2).
 
-use super::Core;
+use super::{Core, broker::Broker, pace::MS};
 use harbourline_types::{
-    BrokerMessage, Handover, Kinship, Millis, Roster, codec, group_of, io::Now,
+    BrokerMessage, Handover, Kinship, Micros, Millis, Roster, codec, group_of, io::Now,
 };
+
+const SEED_GAP: Micros = 500 * MS;
 
 impl Core {
     /// The handovers that this client knows.
@@ -29,6 +31,21 @@ impl Core {
         roster.lineages().for_each(|lineage| self.adopt(lineage));
         (self.survey.settled, self.survey.confirmed_at) = (self.roster.clone(), confirmed_at);
         self.survey.confirmed_since = None;
+    }
+
+    /// The address of any peer, to ask for handovers as a seed is asked, if the listed brokers may have
+    /// moved or be retired keys. That peer is sent nothing.
+    pub fn take_seed(&mut self) -> Option<String> {
+        let now = self.now.monotonic;
+        let is_there = |(_, it): (_, &Broker)| it.is_ready() || it.is_promising(now, SEED_GAP);
+        let may_ask = self.keeps_to_list() && self.config.by_url.is_none();
+        let is_lost = || !self.pool.iter().any(is_there) || self.is_survey_stuck();
+        if !(may_ask && now >= self.next_seed_at && is_lost()) {
+            return None;
+        }
+        self.next_seed_at = now + SEED_GAP;
+        let peer = self.pool.next_peer();
+        Some(self.pool.member(peer)?.address.clone())
     }
 
     /// Takes the first frame from a peer whose key is not known to hold a seat. Only handovers are

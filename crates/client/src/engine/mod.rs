@@ -63,6 +63,7 @@ pub struct Core {
     verifier: Verifier,
     roster: Roster,
     roster_has_news: bool,
+    next_seed_at: Micros,
     newcomers: newcomers::Newcomers,
     survey: survey::Survey,
     vouching: vouching::Vouching,
@@ -96,6 +97,7 @@ impl Core {
             verifier: Verifier::new(genesis.clone()),
             roster: Roster::default(),
             roster_has_news: false,
+            next_seed_at: 0,
             survey: Default::default(),
             vouching: Default::default(),
             now: Now::default(),
@@ -151,13 +153,9 @@ impl Core {
         }
     }
 
-    /// Whether it may turn to brokers other than those that it was given.
-    pub fn roams(&self) -> bool {
-        self.config.roam && self.config.by_url.is_none()
-    }
-
-    pub(crate) fn is_by_url(&self) -> bool {
-        self.config.by_url.is_some()
+    /// Whether it has only the brokers that its caller listed, of which no two need include an honest one.
+    pub(crate) fn keeps_to_list(&self) -> bool {
+        !self.config.roams() && self.config.local.is_none()
     }
 
     /// Who holds a seat, as far as this client knows.
@@ -270,10 +268,9 @@ impl Core {
         (group, seat): (GroupId, harbourline_types::Seat),
         turn: usize,
     ) -> Option<PeerId> {
-        match self.is_by_url() {
-            true => self.pool.named(turn),
-            false => (self.roams() && self.genesis.asset(group).is_some())
-                .then(|| PeerId::new(group, seat)),
+        match self.config.roams() {
+            true => self.genesis.asset(group).map(|_| PeerId::new(group, seat)),
+            false => self.pool.named(turn).filter(|_| self.keeps_to_list()),
         }
     }
 

@@ -56,7 +56,7 @@ impl Pool {
             founders: genesis.assets.len() * SEATS,
             order: Vec::new(),
             current: None,
-            roam: config.roam || config.brokers.is_empty(),
+            roam: config.roams(),
             frame_limit: limits::MAX_CLIENT_FRAME,
             cursor: cursor.into(),
             // A broker that the caller named gets a head start on the spare.
@@ -78,7 +78,7 @@ impl Pool {
 
     /// Each URL goes by the number of a seat in a group of its own, which no network can have.
     fn use_only(&mut self, genesis: &Genesis, urls: &[String]) {
-        (self.roam, self.frame_limit) = (false, limits::MAX_URL_FRAME);
+        self.frame_limit = limits::MAX_URL_FRAME;
         for (group, url) in (genesis.most_groups() as u16..).map(GroupId).zip(urls).take(MOST_URLS)
         {
             let (firm, key, address) = (String::new(), PublicKey([0; 32]), url.clone());
@@ -327,14 +327,19 @@ impl Pool {
         excess > 0
     }
 
+    /// The next of the network's peers, of another group than the last.
+    pub fn next_peer(&mut self) -> PeerId {
+        self.cursor += 1;
+        let groups = self.founders / SEATS;
+        let group = self.cursor % groups;
+        PeerId::new(GroupId(group as u16), Seat::wrapping(self.cursor / groups + group))
+    }
+
     /// Adds a broker from the network at large.
     fn roam(&mut self, now: Micros) {
-        let (is_full, groups) = (self.keep_extras(MOST_EXTRA - 1, now), self.founders / SEATS);
+        let is_full = self.keep_extras(MOST_EXTRA - 1, now);
         let peer = loop {
-            self.cursor += 1;
-            let group = self.cursor % groups;
-            let peer =
-                PeerId::new(GroupId(group as u16), Seat::wrapping(self.cursor / groups + group));
+            let peer = self.next_peer();
             if self.get(peer).is_none() {
                 break peer;
             }

@@ -408,9 +408,9 @@ impl Core {
         true
     }
 
-    /// Any URL may be the one honest broker, so none is forgotten.
+    /// Any that is listed may be the one honest broker, so none is forgotten.
     fn remembered_attempts(&self) -> usize {
-        REMEMBERED_ATTEMPTS.max(if self.is_by_url() { self.pool.most_brokers() } else { 0 })
+        REMEMBERED_ATTEMPTS.max(if self.keeps_to_list() { self.pool.most_brokers() } else { 0 })
     }
 
     /// Whether an honest broker has given `excuse`. Each group may have a liar, so that takes two of one
@@ -426,11 +426,11 @@ impl Core {
             return None;
         }
         let groups = givers(job, excuse);
-        let urls = self.pool.iter().map(|it| it.0).filter(|_| self.is_by_url());
+        let listed = self.pool.iter().map(|it| it.0).filter(|_| self.keeps_to_list());
         let connected = || self.answering_brokers();
         let mates = Seat::ALL.map(|seat| PeerId::new(groups[0], seat));
         let candidates = connected().filter(|peer| groups.contains(&peer.group()));
-        candidates.chain(mates).chain(connected()).chain(urls).find(|peer| {
+        candidates.chain(mates).chain(connected()).chain(listed).find(|peer| {
             self.pool.may_reach(*peer, self.now.monotonic)
                 && job.attempts.iter().all(|attempt| attempt.peer != *peer)
         })
@@ -490,7 +490,7 @@ impl Core {
             // A client's only broker has no second to agree with it, so it must be busy for a while.
             (Work::Fetch(..), _)
                 if last.is_overload()
-                    && self.is_by_url()
+                    && self.keeps_to_list()
                     && self.pool.most_brokers() < AGREE_ON_REJECTION
                     && now < job.first_sent + SLOW_WITNESS =>
             {
@@ -499,7 +499,7 @@ impl Core {
             (Work::Read(_, purpose) | Work::Match(_, purpose) | Work::Fetch(_, purpose), _) => {
                 let (purpose, group) = (*purpose, job.group);
                 let ends_it = matches!(purpose, Purpose::Caller(_));
-                let hears_all = ends_it && self.is_by_url() && last.is_denial();
+                let hears_all = ends_it && self.keeps_to_list() && last.is_denial();
                 let last = job.commonest_denial().filter(|_| hears_all).unwrap_or(last);
                 let (least, why) = match last {
                     Excuse::Rejected(reason) => (AGREE_ON_REJECTION, Unserved::Rejected(reason)),
@@ -508,14 +508,14 @@ impl Core {
                     Excuse::Misfit => return false,
                 };
                 let count = excuses().filter(|excuse| *excuse == last).count();
-                // Once every URL has had its time, the word of fewer is told as unconfirmed.
+                // Once every listed broker has had its time, the word of fewer is told as unconfirmed.
                 let may_be_few = hears_all
                     && (why.ends_history() || why.is_final())
                     && job.hears_out_for != Some(0);
                 if !may_be_few && !agreed(least, count) {
                     return false;
                 }
-                let lacks_some = self.is_by_url() && count < self.pool.most_brokers();
+                let lacks_some = self.keeps_to_list() && count < self.pool.most_brokers();
                 let is_doubted = lacks_some && count <= self.genesis.groups().count();
                 let is_owed =
                     |it: &Attempt| it.excuse != Some(last) && self.pool.holds(it.peer, it.session);

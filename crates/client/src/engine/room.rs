@@ -208,8 +208,8 @@ impl Core {
         let moves = self.moves_until(wish.first, wish.group).is_some();
         let is_sure = moves && self.is_surely_crowded(wish.group);
         let is_final = |peer| wish.would_confirm(peer) || is_sure && gives(peer);
-        // No two URLs are known to include an honest broker.
-        let asks_all = self.is_by_url();
+        // No two listed brokers are known to include an honest broker.
+        let asks_all = self.keeps_to_list();
         if wish.asked.len() == MOST_ASKED && !asks_all || wish.refusers().any(is_final) {
             return None;
         }

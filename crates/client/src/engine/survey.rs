@@ -99,6 +99,10 @@ impl Core {
         self.is_surveying() && self.survey.round.as_ref().is_some_and(|it| !it.heard.is_empty())
     }
 
+    pub(super) fn is_survey_stuck(&self) -> bool {
+        self.is_surveying() && self.survey.round.as_ref().is_some_and(|it| it.visits > 0)
+    }
+
     /// What a group has said of its listings or of a fate since the lease ran out. Its signers may be
     /// retired, so this is only for aiming a cancel, which a wrong market cannot turn to harm.
     pub(crate) fn rumour(&self, asked: &(GroupId, Query)) -> Option<&Reading> {

@@ -141,7 +141,7 @@ mod tests {
             }
             _ => None,
         };
-        let config = Config { brokers: vec![broker], roam: false, ..Config::default() };
+        let config = Config { brokers: vec![broker], ..Config::default() };
         let (mut core, now) = (Core::new(genesis.clone(), config, [1; 32]), Now::default());
         core.recall(&Roster::default(), Some(now.wall));
         let fetch = Fetch { group, height: 1, select: Select::Records(vec![0]) };

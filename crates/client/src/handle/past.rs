@@ -62,9 +62,9 @@ impl Client {
         self.ask(move |core, now| core.fetch(now, fetch, Options::default())).await
     }
 
-    /// All who must be asked before a search is taken to be complete: each member, and each URL.
+    /// All who must be asked before a search is taken to be complete: each member, and each listed broker.
     pub(super) fn informants(&self) -> impl Iterator<Item = Informant> + Clone + use<> {
-        (0..self.urls.max(Seat::ALL.len())).map(Informant)
+        (0..self.listed.max(Seat::ALL.len())).map(Informant)
     }
 
     /// The same, after the usual broker and whichever member that likes.

@@ -71,7 +71,8 @@ impl Served {
         });
         let home = tempfile::tempdir().unwrap();
         let roster_file = (!is_test_network).then(|| home.path().join("roster"));
-        let config = Config { brokers: vec![PeerId(0)], roster_file, ..Config::default() };
+        let config =
+            Config { brokers: vec![PeerId(0)], roam: true, roster_file, ..Config::default() };
         Served { client: Client::connect(genesis, config).unwrap(), brokers, _home: home }
     }
 

@@ -47,8 +47,11 @@ impl World {
     /// A cold one, whose client draws its secrets from `seed`.
     pub fn seeded(brokers: &[u16], latency: Micros, seed: u8) -> World {
         let genesis = fixture::small_network(4, 2, 1).0;
-        let config =
-            Config { brokers: brokers.iter().copied().map(PeerId).collect(), ..Config::default() };
+        let config = Config {
+            brokers: brokers.iter().copied().map(PeerId).collect(),
+            roam: true,
+            ..Config::default()
+        };
         let (outcomes, others, waits, busy, connected, sent_at, in_flight) = Default::default();
         let mut world = World {
             core: Core::new(genesis.clone(), config, [seed; 32]),

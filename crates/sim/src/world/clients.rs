@@ -54,8 +54,11 @@ impl Sent {
 
 impl Client {
     pub(super) fn new(genesis: &Arc<Genesis>, rng: &mut Rng) -> Client {
-        let config =
-            Config { brokers: genesis.peers().choose_multiple(rng, 2), ..Config::default() };
+        let config = Config {
+            brokers: genesis.peers().choose_multiple(rng, 2),
+            roam: true,
+            ..Config::default()
+        };
         Client::with(genesis, config, rng)
     }
 

@@ -94,7 +94,11 @@ impl World<'_> {
         // The first client has seen the handovers. The second starts afresh, at the old addresses.
         let brokers = Seat::ALL.map(|seat| PeerId::new(GROUP, seat)).into();
         self.unplug(Node::Client(1));
-        let fresh = Client::with(genesis, Config { brokers, ..Config::default() }, &mut self.rng);
+        let fresh = Client::with(
+            genesis,
+            Config { brokers, roam: true, ..Config::default() },
+            &mut self.rng,
+        );
         // The old one is kept aside with its reads, since the new one gives out the same tickets.
         let (old, aside) = (std::mem::replace(&mut self.clients[1], fresh), self.clients.len());
         self.clients.push(old);
