@@ -33,13 +33,14 @@ pub fn has_fired(view: &View, (id, offer): (Id, &Act), due: u64) -> bool {
     };
     let by = view.timeline.height_after(id.group, due);
     let stops = view.steps.stops.get(&(offer.request.owner, order.limit.market));
-    let is_due = |stop: &&&Certified| {
+    let is_due = |stop: &&Certified| {
         let is_after = offer.receipt().is_some_and(|it| it.at.height <= stop.at.height);
         stop.at.group == id.group && stop.at.height <= by && is_after
     };
     // Beside a replay the record has no entries.
     let unseen = (!view.alone).then_some(due);
-    let stopped = stops.into_iter().flatten().rfind(is_due).map(|it| it.time).or(unseen);
+    let stopped =
+        stops.into_iter().flatten().map(|it| it.0).rfind(is_due).map(|it| it.time).or(unseen);
     end.at.height
         <= stopped.map_or(by, |time| view.timeline.height_after(id.group, time + ALONE_MS))
 }

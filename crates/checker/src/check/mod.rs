@@ -30,6 +30,7 @@ mod summary;
 mod timeline;
 mod timers;
 mod timing;
+mod vetoes;
 mod view;
 
 use crate::log::Event;
@@ -74,7 +75,7 @@ enum Arises {
 }
 
 /// Each check of a promise in docs/promises.md, under the name that a report gives it.
-const CHECKS: [(&str, Check, Arises); 64] = [
+const CHECKS: [(&str, Check, Arises); 66] = [
     ("answers are proven", answers::proven, Always),
     ("one history", answers::one_history, Always),
     ("once, as signed", answers::once_as_signed, Always),
@@ -101,6 +102,8 @@ const CHECKS: [(&str, Check, Arises); 64] = [
     ("revoked means revoked", guards::revoked_for_good, Always),
     ("the switch fires", guards::switch_fires, Always),
     ("a session's switch fires", sessions::switch_fires, Always),
+    ("stops carry true times", vetoes::stops_are_due, Sometimes),
+    ("vetoes have causes", vetoes::have_causes, Sometimes),
     ("claims in order", claims::in_order, Always),
     ("entered as signed", book::order::entered_as_signed, Alone),
     ("books keep real time", book::order::keeps_real_time, Alone),

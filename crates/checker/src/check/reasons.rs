@@ -4,11 +4,10 @@ use super::book::crosses;
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::evidence::Certified;
-use crate::log::{Change, Event};
+use crate::log::Change;
 use crate::wire::{Action, Cause, Id, Reason, Record, Tif};
 
 pub fn are_true(view: &View, tally: &mut Tally) {
-    let is_delisting = |it: &Event| matches!(it, Event::Decided(it) if it.change == Change::Delist);
     for (id, act) in &view.acts {
         if let Some((_, answer)) = act.answers(*id).next()
             && let Record::Refused { reason, .. } = answer.record
@@ -25,7 +24,9 @@ pub fn are_true(view: &View, tally: &mut Tally) {
                 Cause::SelfTrade => {
                     rivals(view, act, end).any(|it| it.request.owner == act.request.owner)
                 }
-                Cause::Delisted => !view.alone || view.events.iter().any(is_delisting),
+                Cause::Delisted => {
+                    !view.alone || view.decisions.iter().any(|it| it.change == Change::Delist)
+                }
                 _ => continue,
             };
             require!(tally, is_true, "{id:?} was closed by {cause:?} without cause");
@@ -42,14 +43,17 @@ fn explains(
 ) -> Option<bool> {
     let order = if let Action::Place(order) = act.action { Some(order) } else { None };
     let old = || view.acts.get(&order?.replaces?);
-    let takes_back = |it: &Act| matches!(it.action, Action::Cancel { order } | Action::Reduce { order, .. } if *order == id);
     Some(match reason {
         Reason::Expired => view.has_expired(id, order?, answer.time),
-        Reason::CancelledFirst => view.acts.values().any(takes_back),
+        Reason::CancelledFirst => view.acts.values().any(|it| takes_back(it, id)),
         Reason::WouldTake => has_rival(view, act, answer),
         Reason::AlreadyFilled => old()?.counted() + old()?.filled() >= order?.limit.lots,
         _ => return None,
     })
+}
+
+pub fn takes_back(act: &Act, id: Id) -> bool {
+    matches!(*act.action, Action::Cancel { order } | Action::Reduce { order, .. } if order == id)
 }
 
 pub fn has_rival(view: &View, act: &Act, end: &Certified) -> bool {

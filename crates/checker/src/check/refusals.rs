@@ -1,7 +1,7 @@
 //! A refusal changes nothing, an answer tells all that its action did, and no money goes to nobody (O3, O10, O12).
 
 use super::view::{Act, View};
-use super::{Tally, reasons, require};
+use super::{Tally, reasons, require, stops, vetoes};
 use crate::log::Event;
 use crate::signing::is_usable;
 use crate::wire::{Action, Cause, Id, Order, Reason, Record, Tif};
@@ -88,7 +88,7 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
         has_replaced || !act.is_unplaced(),
         "{id:?} escrowed nothing, and left {old:?}"
     );
-    let Some((_, answer)) = act.answers(id).next().filter(|_| has_replaced) else { return };
+    let Some((call, answer)) = act.answers(id).next().filter(|_| has_replaced) else { return };
     let (before, filled) = (view.acts[old].counted(), view.acts[old].filled());
     let told = act.effects().and_then(|(replaced, _)| replaced).filter(|it| it.order == *old);
     let (least, reserved, counted) =
@@ -119,6 +119,14 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
         require!(tally, counted < limit.lots, "{id:?} was placed, though it was told {told:?}");
         return;
     }
+    let mut earlier = view.acts.iter().filter(|(name, it)| {
+        (it.request.owner, name.group) == (act.request.owner, id.group)
+            && it.sent_us() < call.back_us
+    });
+    let stops_it = |(name, it): (&Id, &Act)| {
+        matches!(*it.action, Action::CancelAll { market } if market.is_none_or(|it| it == limit.market))
+            && !stops::spares((*name, it), act)
+    };
     let has_cause = match answer.record {
         Record::Completed { filled: 0, resting: 0, reason: Some(Some(reason)), .. } => match reason
         {
@@ -136,20 +144,15 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
             }
             Reason::AlreadyFilled => counted >= limit.lots,
             Reason::Expired => view.has_expired(id, order, answer.time),
-            Reason::Stopped => view.acts.values().any(|it| may_stop(it, act)),
-            Reason::NotAuthorised => act.request.signer.is_some(),
+            Reason::CancelledFirst => earlier.any(|(_, it)| reasons::takes_back(it, id)),
+            Reason::Stopped if earlier.any(stops_it) => true,
             // Its funds were promised, but the old offer's fills may have used some of them.
             Reason::InsufficientFunds => filled > 0,
-            _ => false,
+            _ => vetoes::has_cause(view, (id, act), reason, (id.group, answer.time)),
         },
         _ => false,
     };
     require!(tally, has_cause, "{id:?} was not placed, and has no cause: {:?}", answer.record);
-}
-
-fn may_stop(stop: &Act, order: &Act) -> bool {
-    matches!(stop.action, Action::CancelAll { .. } | Action::CancelAllAfter { .. })
-        && (stop.request.owner, stop.request.group) == (order.request.owner, order.request.group)
 }
 
 /// No transfer or fee is paid to an account for which no secret key can exist.

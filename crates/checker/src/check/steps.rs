@@ -1,6 +1,6 @@
 //! Each fill's steps, each book's moves and each action's answer, from the groups' whole commits. A record that was made beside a replay has none.
 
-use crate::entries::{Ending, Entry, Move, Pick, Placing, Ruling, Word};
+use crate::entries::{Ending, Entry, Move, Pick, Placing, Ruling, Scope, Word};
 use crate::evidence::Certified;
 use crate::log::Event;
 use crate::wire::{Cause, FillId, Id, Key, Message, Reason, Record, Ref, Side, Step, Trade};
@@ -52,7 +52,9 @@ pub struct Steps<'a> {
     replacements: HashSet<Id>,
     pub answers: HashMap<Id, &'a Certified>,
     /// By owner and market, where the paying group gave each stop to the book.
-    pub stops: HashMap<(Key, u64), Vec<&'a Certified>>,
+    pub stops: HashMap<(Key, u64), Vec<(&'a Certified, Scope)>>,
+    /// Where its sender vetoed each edit of a bid (D12).
+    pub vetoes: HashMap<Id, &'a Certified>,
     /// By sender and receiver.
     pub streams: BTreeMap<(u16, u16), Vec<Sent<'a>>>,
 }
@@ -108,8 +110,8 @@ impl<'a> Steps<'a> {
     }
 
     fn add_stop(&mut self, found: &'a Certified, entry: &Entry) {
-        if let Entry::Stop { market, owner, .. } = *entry {
-            self.stops.entry((owner, market)).or_default().push(found);
+        if let Entry::Stop { market, owner, scope } = *entry {
+            self.stops.entry((owner, market)).or_default().push((found, scope));
         }
     }
 
@@ -120,6 +122,8 @@ impl<'a> Steps<'a> {
                 for (number, entry) in (sent.first..).zip(&sent.entries) {
                     if let Entry::End { order, .. } = *entry {
                         self.ends.entry(order).or_insert((found, number));
+                    } else if let Entry::Veto { order, .. } = *entry {
+                        self.vetoes.entry(order).or_insert(found);
                     }
                     if let Some(order) = entry.placing() {
                         self.bids.entry(order.party.order).or_insert((found.at, order));

@@ -80,6 +80,14 @@ pub fn follows(order: &Act, stop: &Act) -> bool {
     stop.signed < order.signed && session(stop) == session(order)
 }
 
+/// Whether a cancel-all had returned when this order was signed, or the order cites it or follows it in its session.
+pub fn spares((name, stop): (Id, &Act), order: &Act) -> bool {
+    let done = stop.acknowledgement(name).map(|done| done.at);
+    stop.answered.is_some_and(|answered| answered < order.signed)
+        || done.is_some_and(|done| done.height <= order.request.seen_of(done.group))
+        || follows(order, stop)
+}
+
 /// The height at which each group first had each fill's outcome.
 fn first_heard(view: &View) -> HashMap<(u16, FillId), u64> {
     let heard = view.last.values().rev().filter_map(|found| match &found.record {
@@ -103,8 +111,7 @@ fn outlives_no_switch(id: Id, act: &Act, armings: &[(Id, &Act)], tally: &mut Tal
     }
 }
 
-/// An order that a stop refuses or closes needs a cancel-all that had not returned when it was signed, that it does not cite, and that
-/// did not come first in its session.
+/// An order that a stop refuses or closes needs a cancel-all that does not spare it.
 fn is_not_stopped_wrongly(view: &View, id: Id, act: &Act, stops: &ByAccount, tally: &mut Tally) {
     let Some((call, answer)) = act.answers(id).next() else { return };
     let is_refused = matches!(answer.record, Record::Refused { reason: Reason::Stopped, .. });
@@ -112,16 +119,12 @@ fn is_not_stopped_wrongly(view: &View, id: Id, act: &Act, stops: &ByAccount, tal
     if !is_refused && closed.is_none() {
         return;
     }
-    let may_stop = |(name, stop): &(Id, &Act)| {
-        let done = stop.acknowledgement(*name).map(|done| done.at);
-        let comes_first = stop.answered.is_some_and(|answered| answered < act.signed)
-            || done.is_some_and(|done| done.height <= act.request.seen_of(done.group))
-            || follows(act, stop);
+    let may_stop = |&(name, stop): &(Id, &Act)| {
         let is_in_time = match closed {
             Some(closed) => stop.request.seen_of(id.group) < closed.at.height,
             None => stop.sent_us() < call.back_us,
         };
-        !comes_first && is_in_time
+        !spares((name, stop), act) && is_in_time
     };
     let groups = payers(view, act).into_iter();
     let mut own = groups.filter_map(|group| stops.get(&(act.request.owner, group))).flatten();

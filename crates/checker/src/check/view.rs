@@ -3,7 +3,7 @@
 use super::steps::Steps;
 use super::timeline::Timeline;
 use crate::evidence::Certified;
-use crate::log::{Admission, Call, Event, Reply};
+use crate::log::{Admission, Call, Decision, Event, Reply};
 use crate::signing::action_id;
 use crate::wire::{
     Action, Cause, Digest, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Reason, Record, Ref,
@@ -55,6 +55,7 @@ pub struct View<'a> {
     pub last: BTreeMap<Ref, &'a Certified>,
     /// Each trade that a group settled, by group and fill.
     pub settled: HashMap<(u16, FillId), Vec<&'a Trade>>,
+    pub decisions: Vec<Decision>,
     pub timeline: Timeline,
     pub steps: Steps<'a>,
 }
@@ -243,7 +244,7 @@ impl<'a> View<'a> {
             bail!("the record has no start");
         };
         let (accounts, funder, alone) = (accounts.iter().copied().collect(), *funder, *alone);
-        let (acts, histories, claims, last, settled) = Default::default();
+        let (acts, histories, claims, last, settled, decisions) = Default::default();
         let mut view = Self {
             events,
             genesis,
@@ -256,6 +257,7 @@ impl<'a> View<'a> {
             claims,
             last,
             settled,
+            decisions,
             timeline: Timeline::of(events),
             steps: Steps::of(events),
         };
@@ -303,6 +305,7 @@ impl<'a> View<'a> {
                     }
                 }
             }
+            Event::Decided(decision) => self.decisions.push(*decision),
             Event::Claims { offer, records } => _ = self.claims.insert(*offer, records),
             _ => {}
         }

@@ -5,7 +5,7 @@ use harbourline_checker::entries::{Entry, Move, Placing, Scope, Serial, Ticket};
 use harbourline_checker::wire::{Bytes, Reason, Side::*, Tif::*};
 
 #[track_caller]
-fn is_caught(verdict: String, words: &str) {
+pub fn is_caught(verdict: String, words: &str) {
     assert!(verdict.contains(words), "{verdict:?}");
 }
 
@@ -207,6 +207,37 @@ fn an_entry_that_waits_for_nothing_is_caught() {
     assert_eq!([waiting(Buy, order(), &[]), waiting(Sell, end(10), &[49, 2])], [""; 2]);
     is_caught(waiting(Buy, order(), &[1]), "for nothing");
     is_caught(waiting(Sell, end(10), &[51, 1]), "for nothing");
+}
+
+#[test]
+fn an_edit_waits_for_the_other_quote_only_while_it_meets_its_owners_offer() {
+    // The edit crosses only ask 10, and its own delay is 50 ms.
+    let waiting = |(old, tif), is_ended: bool, ms| {
+        let mut story = Story::new(50);
+        story.ask(10, 1, 100);
+        story.run(placing(old, Buy, 1, 90, Gtc), &[]);
+        let order = placing(old + 1, Buy, 1, 100, tif);
+        let edit = Entry::Replace { old: id(old), order, counts_picks: true, most_picked: 1 };
+        let ticket = story.enter(Buy, edit);
+        story.make(Move::Waits { ticket, holds: false });
+        let cancel = is_ended.then(|| story.enter(Sell, end(10)));
+        story.asks_question();
+        story.answers(Vec::new());
+        story.hears();
+        story.after(51);
+        cancel.into_iter().for_each(|it| story.make(Move::Released(it)));
+        (51..ms).step_by(10).for_each(|_| story.after(10));
+        story.make(Move::Released(ticket));
+        story.verdict("waits have causes")
+    };
+    let (own, strangers) = ((11, Gtc), (21, PostOnly));
+    assert_eq!(
+        [waiting(own, false, 251), waiting(own, true, 61), waiting(strangers, false, 51)],
+        [""; 3]
+    );
+    is_caught(waiting(own, false, 261), "for nothing");
+    is_caught(waiting(own, true, 71), "for nothing");
+    is_caught(waiting(strangers, false, 61), "for nothing");
 }
 
 #[test]

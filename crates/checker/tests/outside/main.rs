@@ -18,3 +18,4 @@ mod steps;
 mod story;
 mod succession;
 mod timing;
+mod vetoes;

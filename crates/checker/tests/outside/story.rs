@@ -4,6 +4,8 @@ use crate::forgery::Forgery;
 use harbourline_checker::entries::*;
 use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{Call, Event, Reply};
+use harbourline_checker::request::Stamp;
+use harbourline_checker::signing::action_id;
 use harbourline_checker::wire::*;
 
 const START_MS: u64 = 1_000_000;
@@ -11,7 +13,8 @@ const START_MS: u64 = 1_000_000;
 pub struct Story {
     genesis: Genesis,
     records: Vec<Certified>,
-    reads: Vec<Event>,
+    /// What the clients and operators did.
+    pub events: Vec<Event>,
     height: u64,
     time: u64,
     /// The messages so far of the keeper and of the sender.
@@ -76,9 +79,9 @@ impl Story {
             serde_json::from_str(include_str!("../../../../docs/protocol/vectors.json")).unwrap();
         let mut genesis: Genesis = serde_json::from_value(vectors["genesis"].take()).unwrap();
         genesis.cancel_delays.insert(genesis.markets[0].name.clone(), delay_ms);
-        let (records, reads) = Default::default();
+        let (records, events) = Default::default();
         let mut story =
-            Self { genesis, records, reads, height: 0, time: START_MS, said: [0; 2], numbers: 0 };
+            Self { genesis, records, events, height: 0, time: START_MS, said: [0; 2], numbers: 0 };
         story.after(0);
         story
     }
@@ -105,11 +108,51 @@ impl Story {
         let reply = Reply::Answer(vec![self.certify(Side::Sell, record)]);
         let call = Call { broker: 0, sent_us: self.time * 1000, back_us: self.time * 1000, reply };
         let (group, nonce) = (self.group(Side::Sell), id(0).tag);
-        self.reads.push(Event::Read { group, nonce, query: Query::Health, call });
+        self.events.push(Event::Read { group, nonce, query: Query::Health, call });
     }
 
     pub fn now(&self) -> u64 {
         self.time
+    }
+
+    /// The trader of that number signs an action for the group that pays for `side`, and posts it.
+    pub fn sign(
+        &mut self,
+        (trader, session): (u8, u32),
+        side: Side,
+        signer: Option<Key>,
+        action: Action,
+    ) -> Id {
+        self.numbers += 1;
+        let (group, sent_us) = (self.group(side), self.time * 1000);
+        let request = Request {
+            is_old: false,
+            owner: Bytes([trader; 32]),
+            signer,
+            group,
+            admit_by: 0,
+            actions: vec![(self.numbers, action)],
+            stamp: Some(Stamp { time: self.time, session, sequence: self.numbers }),
+            extras: Vec::new(),
+            seen: vec![(group, self.height - 1)],
+        };
+        let id = action_id(&request);
+        let call =
+            Call { broker: 0, sent_us, back_us: sent_us, reply: Reply::Unknown(String::new()) };
+        self.events.extend([Event::Signed(request), Event::Posted { id, early: false, call }]);
+        id
+    }
+
+    /// That group writes these, and the client that has posted `id` gets them.
+    pub fn answer(&mut self, side: Side, id: Id, records: Vec<Record>) {
+        let first = self.records.len();
+        records.into_iter().for_each(|record| self.records.push(self.certify(side, record)));
+        let (records, sent_us) = (self.records[first..].to_vec(), self.time * 1000);
+        let reply = Reply::Answer(records.clone());
+        let call = Call { broker: 0, sent_us, back_us: sent_us + 1, reply };
+        let history =
+            Event::History { account: Bytes([self.numbers as u8; 32]), group: id.group, records };
+        self.events.extend([Event::Posted { id, early: false, call }, history]);
     }
 
     pub fn make(&mut self, made: Move) {
@@ -196,7 +239,7 @@ impl Story {
         let funder = Bytes([0; 32]);
         let start =
             Event::Start { genesis: self.genesis, accounts: Vec::new(), funder, alone: false };
-        Forgery([vec![start, Event::Steps(self.records)], self.reads].concat())
+        Forgery([vec![start, Event::Steps(self.records)], self.events].concat())
             .breaches(check)
             .join("\n")
     }

@@ -481,13 +481,12 @@ impl<'a> Book<'a> {
         }
     }
 
-    /// A plain order gives up its turn only for an offer that it would be refused for.
+    /// An order gives up its turn only for an offer of its owner's, or as a new post-only ask for any bid (D8).
     fn note_wait(&mut self, ticket: Ticket, has_turn: bool) {
-        let Some(order) = self.waiters.get(&ticket).and_then(|it| it.entry.placing()) else {
-            return;
-        };
-        let is_refused_for =
-            |it: &Offer| it.owner() == order.party.owner || order.tif == Tif::PostOnly;
+        let Some(entry) = self.waiters.get(&ticket).map(|it| it.entry) else { return };
+        let Some(order) = entry.placing() else { return };
+        let is_fenced = (order.tif, ticket.side) == (Tif::PostOnly, Side::Sell) && !entry.is_end();
+        let is_refused_for = |it: &Offer| it.owner() == order.party.owner || is_fenced;
         let may_yield = self.within(Want::of(order)).any(is_refused_for);
         let waiter = self.waiters.get_mut(&ticket).expect("it was just there");
         waiter.has_turn = has_turn || !may_yield && !waiter.entry.is_end();

@@ -29,6 +29,8 @@ fn owner_of(view: &View, entry: &Entry) -> Option<Key> {
 pub fn have_causes(view: &View, tally: &mut Tally) {
     // The last commit in which each had something else to wait for.
     let mut held_up = BTreeMap::<(u64, Ticket), u64>::new();
+    // For an edit that has met its owner's offer, the commit until which it may wait for the other quote.
+    let mut awaits_quote = BTreeMap::new();
     follow(view, |book, happening| {
         let running = if let Happening::Runs(waiter, _) = *happening { Some(waiter) } else { None };
         for waiter in book.waiters.values().chain(running) {
@@ -36,7 +38,7 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
                 book.waiters.values().chain(running).filter(|it| it.ticket != waiter.ticket);
             let (height, is_last) = (book.now.at.height, matches!(happening, Happening::Pauses));
             // A scan that a commit has had no room for is made in the next, and nothing joins the line meanwhile.
-            let is_stuck = is_last && height == own_turn(book, waiter);
+            let is_stuck = is_last && height == last_turn(book, waiter);
             let holds_up = |other| {
                 is_in_line(book, other) && (is_stuck || may_wait_for(book, waiter, other))
                     || is_earlier_of_its_owner(book, waiter, other)
@@ -45,6 +47,15 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
             };
             if others.into_iter().any(holds_up) || is_warned(book, waiter) {
                 held_up.insert((book.market, waiter.ticket), height + 1);
+            }
+            let mut crossed = reads(book, waiter).into_iter().flat_map(|want| book.within(want));
+            if waiter.has_yielded && crossed.next().is_some() {
+                // If it still crosses anything after this end, the next happening says so.
+                let may_be_last = running
+                    .is_some_and(|it| it.entry.is_end() && it.ticket.side != waiter.ticket.side);
+                let until =
+                    last_turn(book, waiter).min(if may_be_last { height + 1 } else { u64::MAX });
+                awaits_quote.insert((book.market, waiter.ticket), until);
             }
             if let Some(since) = last_tie(book, waiter) {
                 // A sweep's time counts from its own arrival (C5).
@@ -58,7 +69,8 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
         let Some(waiter) = running else { return };
         let held_up = held_up.remove(&(book.market, waiter.ticket)).unwrap_or_default();
         let (entry, from, at) = (waiter.entry, waiter.entered.at, book.now.at);
-        let due = own_turn(book, waiter).max(held_up);
+        let awaits_quote = awaits_quote.remove(&(book.market, waiter.ticket)).unwrap_or_default();
+        let due = own_turn(book, waiter).max(held_up).max(awaits_quote);
         require!(
             tally,
             at.height <= due,
@@ -99,14 +111,19 @@ fn own_turn(book: &Book, waiter: &Waiter) -> u64 {
     };
     let answered = view.steps.fence(entered.at, book.sender).map_or(u64::MAX, |it| it.known_by);
     let fence = answered.min(after(view.genesis.timings.fill_deadline_ms));
-    let other_quote = if waiter.has_yielded { OTHER_QUOTE_MS } else { 0 };
     let delay = waiter.delayed_until(view.genesis.cancel_delay(book.market));
-    let delay = delay.saturating_sub(entered.time).max(other_quote);
+    let delay = delay.saturating_sub(entered.time);
     after(if waiter.entry.is_end() { delay } else { 0 }).max(if waiter.ticket.side == Side::Sell {
         fence
     } else {
         0
     })
+}
+
+/// The same, with all the time that an edit may wait for its owner's other quote (D8).
+fn last_turn(book: &Book, waiter: &Waiter) -> u64 {
+    let lapse = book.view.timeline.height_after(book.keeper, waiter.entered.time + OTHER_QUOTE_MS);
+    own_turn(book, waiter).max(if waiter.has_yielded && waiter.entry.is_end() { lapse } else { 0 })
 }
 
 /// What an entry may read of the other side, even if it is post-only or has lost its old offer.
@@ -141,7 +158,7 @@ fn may_yield_to(book: &Book, waiter: &Waiter, other: &Waiter) -> bool {
     waiter.has_yielded
         && other.entry.is_end()
         && other.ticket.side != waiter.ticket.side
-        && other.entered.at.height <= own_turn(book, waiter).saturating_add(1)
+        && other.entered.at.height <= last_turn(book, waiter).saturating_add(1)
 }
 
 /// A book stays down until an edit from its outage rests, and looks at nothing new meanwhile (D16).
@@ -167,7 +184,7 @@ fn is_warned<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> bool {
 fn may_wait_for<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>) -> bool {
     let is_ahead = other.entered.step < waiter.entered.step
         || waiter.entry.is_end()
-            && other.entered.at.height <= own_turn(book, waiter).saturating_add(1)
+            && other.entered.at.height <= last_turn(book, waiter).saturating_add(1)
         || other.entry.due().is_some();
     let crosses = |want: &Want| book.within(*want).next().is_some();
     let [ours, theirs] =
