@@ -81,7 +81,7 @@ impl Peer {
         let (ledger, is_active) = (replica.machine(), replica.is_caught_up());
         wait.begins_at(ledger.members().unsure_from(&self.cx.genesis, replica.group_time()));
         let seen = Some((ledger.members().revision(), is_active, shortage));
-        self.member.disk.shortage = ledger.members().shortage();
+        self.member.disk.note_shortage(ledger.members().shortage());
         drop(ledger);
         if std::mem::replace(&mut self.duties.seen, seen) == seen && !is_due {
             return;

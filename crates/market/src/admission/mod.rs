@@ -1,6 +1,7 @@
 //! Runs each action of a request at most once, and says what became of it (O1).
 
 mod accounts;
+pub mod aims;
 mod client_ids;
 mod free_history;
 mod named;

@@ -56,7 +56,7 @@ impl Exchange {
 
     /// Those of an order which a cancel could still end. A sweep has one for each leg, and an edit into another market
     /// also its old offer's.
-    fn limits_of(&self, owner: &Account, order: &ActionId) -> Vec<Limit> {
+    pub(super) fn limits_of(&self, owner: &Account, order: &ActionId) -> Vec<Limit> {
         let offer =
             |order: &ActionId| self.offers.slot_of(order).map(|slot| self.offers[slot].limit(0));
         match (offer(order), self.edit_of(owner, order)) {

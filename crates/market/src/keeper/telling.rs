@@ -18,7 +18,7 @@ impl Partner {
     /// In a grave shortage it shows none, so that its senders take no more bids at all (D24).
     fn tell_best_asks(&mut self, shortage: Shortage) {
         for (market, kept) in &mut self.books {
-            let best = kept.book.best(Side::Sell).filter(|_| shortage != Shortage::Grave);
+            let best = kept.book.best(Side::Sell).filter(|_| shortage < Shortage::Grave);
             if std::mem::replace(&mut kept.best_ask, best) != best {
                 self.replies.push(Reply::BestAsk(*market, best));
             }

@@ -75,8 +75,7 @@ impl Members {
     pub fn shortage(&self) -> Shortage {
         match self.must_save_space.iter().filter(|word| **word != Shortage::None).count() {
             0 | 1 => Shortage::None,
-            _ if self.must_save_space.contains(&Shortage::Grave) => Shortage::Grave,
-            _ => Shortage::Short,
+            _ => self.must_save_space.into_iter().max().unwrap_or_default(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! How this member's disk is doing, and which members are short of space (K6).
 
+use super::last_room::LastRoom;
 use crate::history::repair::Repair;
 use crate::wire::DiskReport;
 use harbourline_types::io::Space;
@@ -29,6 +30,7 @@ pub struct DiskHealth {
     pub space: Option<Space>,
     /// What the ledger makes of the members' words.
     pub shortage: Shortage,
+    pub last_room: LastRoom,
     /// What each member last said of its disk.
     pub reports: [DiskReport; SEATS],
 }
@@ -93,13 +95,20 @@ impl DiskHealth {
         self.reports[seat.index()].is_short
     }
 
+    pub fn note_shortage(&mut self, shortage: Shortage) {
+        self.shortage = shortage;
+        if shortage == Shortage::None {
+            self.last_room = LastRoom::default();
+        }
+    }
+
     /// This member's word to the ledger, given whether its group `must_save` space.
     pub fn word(&self, must_save: bool) -> Shortage {
+        let has_under = |part| self.space.is_some_and(|it| it.free_bytes < it.reserve_bytes / part);
         match must_save {
             false => Shortage::None,
-            true if self.space.is_some_and(|it| it.free_bytes < it.reserve_bytes / 2) => {
-                Shortage::Grave
-            }
+            true if has_under(4) => Shortage::Dire,
+            true if has_under(2) => Shortage::Grave,
             true => Shortage::Short,
         }
     }

@@ -562,9 +562,8 @@ fn a_keeper_that_is_short_of_space_is_sent_no_bid_that_takes_nothing() {
     assert_eq!(send(&mut net, bid(5, TimeInForce::Gtc)).resting(), 1);
 }
 
-/// Two members are short of space, and one of them has used half its reserve if that `is_grave`.
-fn set_two_short(net: &mut Net, is_grave: bool) {
-    let free_bytes = if is_grave { 4 } else { 9 };
+/// Two members are short of space, and one of them has so many tenths of its reserve left.
+fn set_two_short(net: &mut Net, free_bytes: u64) {
     let space = Space { free_bytes, reserve_bytes: 10, is_short: true, ..Space::default() };
     net.tell(MEMBERS[3], Event::Disk(DiskReply::Space(space)));
     set_short(net, MEMBER, true);
@@ -587,36 +586,69 @@ fn the_last_half_of_a_reserve_is_spent_on_no_bid_and_no_strangers_cancel() {
         net.disks[MEMBER.index()].height() > before
     };
     let too_large = || order(limit(0, Side::Buy, 10, 2), TimeInForce::Fok);
-    set_two_short(&mut net, false);
+    set_two_short(&mut net, 9);
     assert!(is_ordered(&mut net, 1));
     assert_ne!(refusal(&mut net, too_large()), Some(Reason::DiskFull));
 
-    set_two_short(&mut net, true);
+    set_two_short(&mut net, 4);
     net.run(1_000);
     assert!(!is_ordered(&mut net, 2));
     assert_eq!(refusal(&mut net, too_large()), Some(Reason::DiskFull));
     let leg = harbourline_types::SweepLeg { limit: limit(0, Side::Buy, 10, 2), offers: Vec::new() };
     let sweep = Action::Sweep { legs: vec![leg], fee: None };
     assert_eq!(refusal(&mut net, sweep), Some(Reason::DiskFull));
-    set_two_short(&mut net, false);
+    set_two_short(&mut net, 9);
     assert_ne!(refusal(&mut net, too_large()), Some(Reason::DiskFull));
 
-    set_two_short(&mut net, true);
+    set_two_short(&mut net, 4);
     let cancel = act(&mut net, 0, Action::Cancel { order: ask }).0;
     assert!(matches!(cancel.record, Record::Closed { .. }));
 }
 
-/// See journal/bugs/passing-requests-flush-a-retention.md.
 #[test]
-#[should_panic(expected = "it is stored")]
-fn known_issue_a_funded_keys_cancels_of_nothing_use_the_last_half_of_a_reserve() {
+fn the_last_quarter_of_a_reserve_is_spent_only_on_what_finds_something_to_take_back() {
     let mut net = network();
-    set_two_short(&mut net, true);
+    let [first, second, third] = [10, 11, 12].map(|it| rest(&mut net, 0, Side::Sell, it, 100));
+    let anothers = rest(&mut net, 1, Side::Sell, 13, 1);
+    let key = harbourline_types::fixture::trader_key(9).public();
+    act(&mut net, 0, Action::GrantKey { key });
+    let stored = |net: &mut Net, action: &dyn Fn(u64) -> Action| {
+        let is_stored = |number: &u64| {
+            let id =
+                net.submit(0, action(*number), Options { group: Some(BASE), ..Options::default() });
+            matches!(net.outcome(id), Some((_, Outcome::Answered(_))))
+        };
+        (0..24).filter(is_stored).count()
+    };
+    let cancel_nothing = |number| Action::Cancel { order: made_up_id(number) };
+    set_two_short(&mut net, 4);
     net.run(1_000);
-    let before = net.disks[MEMBER.index()].height();
-    net.submit(0, Action::Cancel { order: made_up_id(1) }, Options::default());
+    assert_eq!(stored(&mut net, &cancel_nothing), 24);
+
+    set_two_short(&mut net, 1);
     net.run(1_000);
-    assert_eq!(net.disks[MEMBER.index()].height(), before, "it is stored");
+    assert!((1..=16).contains(&stored(&mut net, &cancel_nothing)), "four at each member");
+    assert_eq!(stored(&mut net, &cancel_nothing), 0);
+    assert_eq!(stored(&mut net, &|_| Action::Cancel { order: anothers }), 0);
+    assert_eq!(stored(&mut net, &|_| Action::CancelAllAfter { after_ms: None }), 0);
+    let shrink =
+        |by| Action::Reduce { order: first, market: harbourline_types::MarketId(0), lots: 99 - by };
+    assert!((1..=16).contains(&stored(&mut net, &shrink)));
+
+    let cancel = act(&mut net, 0, Action::Cancel { order: first }).0;
+    assert!(matches!(cancel.record, Record::Closed { .. }));
+    for (action, count) in [(Action::RevokeKey { key }, 1), (Action::CancelAll { market: None }, 2)]
+    {
+        let record = act(&mut net, 0, action).0.record;
+        assert!(
+            matches!(record, Record::Acknowledged { closed, .. } | Record::StopDone { closed, .. } if closed == count),
+            "{record:?}"
+        );
+    }
+    assert_eq!(
+        stored(&mut net, &|it| Action::Cancel { order: [second, third][it as usize % 2] }),
+        0
+    );
 }
 
 #[test]
@@ -625,7 +657,7 @@ fn an_idle_group_that_is_short_of_space_drops_its_log() {
     tuning.ordering.checkpoint_ratio = 1_000;
     let mut net = Net::new(3, &[BROKER], &tuning);
     (0..50).for_each(|_| _ = rest(&mut net, 0, Side::Sell, 10, 1));
-    set_two_short(&mut net, false);
+    set_two_short(&mut net, 9);
     let sizes = |net: &Net| (net.disks[0].log_bytes(), net.disks[0].height());
     let before = sizes(&net);
     net.run(100_000);

@@ -32,7 +32,7 @@ pub enum Membership {
     Passed(Vec<crate::ActionId>),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Shortage {
     #[default]
     None,
@@ -40,6 +40,8 @@ pub enum Shortage {
     Short,
     /// Half of a member's reserve is gone too. The rest is for the cancels of owners with funds.
     Grave,
+    /// Three quarters are gone. The rest is for what finds something to take back.
+    Dire,
 }
 
 /// An operator's word on who should hold a seat. It takes the place of its last on that seat.
