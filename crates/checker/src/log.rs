@@ -177,12 +177,6 @@ pub enum Event {
     },
     /// Where a group's commits admit the clients' kind of request, fetched at the end.
     Admissions(Vec<Admission>),
-    /// A broker's answer to `id` said that it had cancelled these offers of its owner's.
-    Cancelled {
-        id: Id,
-        offers: Vec<Id>,
-        back_us: u64,
-    },
     Decided(Decision),
     /// The messages, books' moves, answers and fills' ends in one group's commits, oldest first, fetched at the end.
     Steps(Vec<Certified>),

@@ -1,6 +1,5 @@
 //! An offer lasts until it is filled, cancelled or expired, and no longer.
 
-use super::calm::Troubles;
 use super::sessions::session_of;
 use super::view::{Act, View};
 use super::{Tally, require};
@@ -155,21 +154,6 @@ impl<'a> Enders<'a> {
     }
 }
 
-/// Whether an answer lists the offer as ended by an order of its owner's from before `back_us`, and no later order
-/// had any of it. That is a cancel too. In a fault another may be the first to reach the offer's group, and close it (D18).
-fn was_passed_in_a_fault(view: &View, (id, offer): (Id, &Act), back_us: u64, closed: u64) -> bool {
-    let closed = view.timeline.moment(id.group, closed).latest;
-    let has_passed = |act: &Act| {
-        act.request.owner == offer.request.owner
-            && act.sent_us() < back_us
-            && act.effects().is_some_and(|(_, own_offers)| own_offers.contains(&id))
-            && !Troubles::of(view).spares(&view.groups_of(offer), act.sent_us() / 1000, closed)
-    };
-    let is_later = |order: Id| view.acts.get(&order).is_none_or(|it| it.sent_us() > back_us);
-    let mut parties = offer.trades.iter().flat_map(|it| [it.trade.claimant, it.trade.offer]);
-    view.acts.values().any(has_passed) && !parties.any(|it| is_later(it.order))
-}
-
 /// A take is not told that an offer is gone, when its owner later gets some of it back by cancelling.
 pub fn stay_fillable(view: &View, tally: &mut Tally) {
     let enders = Enders::new(view);
@@ -189,10 +173,7 @@ pub fn stay_fillable(view: &View, tally: &mut Tally) {
                 }
             )
         });
-        if let Some(close) = cancelled
-            && call.back_us < enders.first_us(*name, offer)
-            && !was_passed_in_a_fault(view, (*name, offer), call.back_us, close.time)
-        {
+        if cancelled.is_some() && call.back_us < enders.first_us(*name, offer) {
             let gone = matches!(
                 answer.record,
                 Record::Refused { reason: Reason::OfferGone, .. }

@@ -1,11 +1,12 @@
 //! The reason for a refusal or a close is true, and so is the amount of an escrow (O2 to O6).
 
-use super::book::crosses;
+use super::book::{Happening, crosses, follow};
 use super::view::{Act, View};
 use super::{Tally, require};
 use crate::evidence::Certified;
 use crate::log::Change;
-use crate::wire::{Action, Cause, Id, Reason, Record, Tif};
+use crate::wire::{Action, Cause, Id, Limit, Reason, Record, Tif};
+use std::collections::HashMap;
 
 pub fn are_true(view: &View, tally: &mut Tally) {
     for (id, act) in &view.acts {
@@ -82,6 +83,15 @@ fn rivals<'a>(view: &'a View, act: &'a Act, end: &Certified) -> impl Iterator<It
 
 /// An order escrows its cost at its limit and its fee. These networks are too small for bonds (O13).
 pub fn escrow_is_exact(view: &View, tally: &mut Tally) {
+    // What each order asked of its book as it last ran there, unless picks that nothing states may have sized it.
+    let mut ran_with = HashMap::new();
+    follow(view, |book, happening| {
+        if let Happening::Runs(waiter, _) = *happening
+            && let [want] = book.wants(waiter.entry)[..]
+        {
+            ran_with.insert(want.id, (!book.is_blind).then_some(want.limit));
+        }
+    });
     for (id, act) in &view.acts {
         let Some(&Record::Escrowed { amount, .. }) = act.receipt().map(|it| &it.record) else {
             continue;
@@ -91,12 +101,19 @@ pub fn escrow_is_exact(view: &View, tally: &mut Tally) {
             .legs()
             .into_iter()
             .filter(|(it, _)| view.genesis.payer(it.market, it.side) == id.group);
-        let due: i128 =
-            own.map(|(it, _)| view.genesis.cost(it) * (1_000_000 + ppm) / 1_000_000).sum();
-        // Only its escrow shows how an ioc was sized by picks that then failed (D12).
+        let cost = |it: Limit| view.genesis.cost(it) * (1_000_000 + ppm) / 1_000_000;
+        let due: i128 = own.map(|(it, _)| cost(it)).sum();
+        // No answer says how an ioc was sized by picks that then failed, so its book must (D12).
         let is_edit = matches!(act.action, Action::Place(order) if order.replaces.is_some());
-        let is_less =
-            is_edit && act.resting().is_none() && act.is_contended() && due > amount.into();
+        let is_as_sized = match ran_with.get(id) {
+            Some(sized) => sized.is_none_or(|it| cost(it) == amount.into()),
+            None => !view.alone,
+        };
+        let is_less = is_edit
+            && act.resting().is_none()
+            && act.is_contended()
+            && due > amount.into()
+            && is_as_sized;
         require!(tally, due == amount.into() || is_less, "{id:?} escrowed {amount}, and not {due}");
     }
 }

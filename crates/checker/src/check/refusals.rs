@@ -2,7 +2,6 @@
 
 use super::view::{Act, View};
 use super::{Tally, reasons, require, stops, vetoes};
-use crate::log::Event;
 use crate::signing::is_usable;
 use crate::wire::{Action, Cause, Id, Order, Reason, Record, Tif};
 
@@ -40,38 +39,11 @@ pub fn change_nothing(view: &View, tally: &mut Tally) {
     }
 }
 
-/// An answer tells what its order did to its owner's other orders.
+/// An answer tells what its order did to the one that it replaces, and it ends no other (D8).
 pub fn tell_all(view: &View, tally: &mut Tally) {
-    for event in view.events {
-        let Event::Cancelled { id, offers, back_us } = event else { continue };
-        for offer in offers {
-            // A book may have placed an edit that its sender, alone, has answered as unplaced (D18).
-            let offered = view.acts.get(offer);
-            let close =
-                offered.and_then(|it| if it.is_unplaced() { it.receipt() } else { it.close() });
-            require!(
-                tally,
-                close.is_some(),
-                "{id:?} lists {offer:?} as cancelled, and it never was"
-            );
-            let open_at = close.map_or(0, |it| view.timeline.moment(offer.group, it.time).earliest);
-            require!(
-                tally,
-                open_at <= back_us / 1000,
-                "{id:?} lists {offer:?} as cancelled too soon"
-            );
-        }
-    }
     for (id, act) in view.acts.iter().filter(|(_, act)| act.request.stamp.is_some()) {
-        for offer in act.effects().into_iter().flat_map(|(_, own_offers)| own_offers) {
-            // Others may take all of it before it closes (O6).
-            let is_filled = view
-                .acts
-                .get(offer)
-                .is_some_and(|it| it.size() == Some(it.filled() + it.reduced()));
-            let has_ended = closed_by(view, *offer).is_some() || is_filled;
-            require!(tally, has_ended, "{offer:?} gave way to {id:?}, and never ended");
-        }
+        let ended = act.effects().map_or(&[][..], |(_, own_offers)| own_offers);
+        require!(tally, ended.is_empty(), "{id:?} says that it has ended {ended:?}");
         tell_of_replaced(view, (*id, act), tally);
     }
 }
@@ -135,7 +107,7 @@ fn tell_of_replaced(view: &View, (id, act): (Id, &Act), tally: &mut Tally) {
             }
             // Only in a fault, which `calm` sees to (D18).
             Reason::GroupUnreachable => true,
-            // Only beside a fault or a hidden offer, which `book::hidden` sees to.
+            // Only beside a fault or a sweep, or with its turn lost, which `book::line` sees to.
             Reason::Contended => true,
             Reason::InDoubt => reserved > 0,
             // Fills held all that was left of the old offer.

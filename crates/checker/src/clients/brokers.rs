@@ -241,8 +241,7 @@ impl<'a> Brokers<'a> {
         let id = signed.id;
         let path = format!("/v1/requests?wait_ms=2500&early={early}");
         loop {
-            let (call, json) = self.call(&path, Some(&signed.body), 3);
-            self.note_cancelled(id, &call, &json);
+            let (call, _) = self.call(&path, Some(&signed.body), 3);
             let answer = match &call.reply {
                 Reply::Answer(records) => {
                     Some(records.iter().find(|found| found.record.answers() == Some(id)).cloned())
@@ -254,21 +253,6 @@ impl<'a> Brokers<'a> {
                 return answer.flatten().map(|found| found.record);
             }
             sleep(RETRY_GAP);
-        }
-    }
-
-    /// Records which of the own offers that gave way to `id` its broker calls cancelled.
-    fn note_cancelled(&self, id: Id, call: &Call, json: &Value) {
-        let listed = json["answers"][0]["result"]["own_offers_cancelled"].as_array();
-        let is_listed =
-            |offer: &&Id| listed.is_some_and(|it| it.contains(&format!("{offer:?}").into()));
-        for found in call.records() {
-            if let Record::Effects { own_offers, .. } = &found.record
-                && !own_offers.is_empty()
-            {
-                let offers = own_offers.iter().filter(is_listed).copied().collect();
-                self.log.write(&Event::Cancelled { id, offers, back_us: call.back_us });
-            }
         }
     }
 

@@ -169,33 +169,6 @@ fn an_edit_that_stays_though_it_counted_what_never_traded_is_caught() {
 }
 
 #[test]
-fn an_answer_may_list_an_edit_that_never_closes_only_if_that_was_never_placed() {
-    let is_caught = |is_placed: bool| {
-        let mut forgery = Forgery::new();
-        let edits = HashSet::<Id>::from_iter(forgery.requests().filter_map(|request| {
-            let is_edit =
-                matches!(request.actions[0].1, Action::Place(Order { replaces: Some(_), .. }));
-            is_edit.then(|| action_id(request))
-        }));
-        let edit = forgery.pick(|it| match it.record {
-            Record::Escrowed { id, offer: Some(_), .. } if edits.contains(&id) => Some(id),
-            _ => None,
-        });
-        forgery.edit_all(|it| match &mut it.record {
-            Record::Escrowed { id, amount, offer, .. } if *id == edit && !is_placed => {
-                (*amount, *offer) = (0, None)
-            }
-            _ => {}
-        });
-        forgery
-            .without(|it| matches!(it.record, Record::Closed { order, .. } if order == edit))
-            .with(Event::Cancelled { id: edit, offers: vec![edit], back_us: u64::MAX })
-            .says("answers tell all", "and it never was")
-    };
-    assert_eq!([true, false].map(is_caught), [true, false]);
-}
-
-#[test]
 fn a_record_made_beside_a_replay_blames_no_book_for_the_commits_that_it_lacks() {
     let mut beside = Forgery::calm();
     beside.0.retain(|event| !matches!(event, Event::Steps(_)));

@@ -5,7 +5,7 @@ use harbourline_checker::evidence::Certified;
 use harbourline_checker::log::{Event, Reply};
 use harbourline_checker::request::Extra;
 use harbourline_checker::signing::action_id;
-use harbourline_checker::wire::{Action, Cause, Id, Key, Order, Reason, Record, Request};
+use harbourline_checker::wire::{Action, Id, Key, Order, Reason, Record, Request};
 
 /// Makes every answer to these actions a refusal.
 fn refuse_all(forgery: &mut Forgery, ids: &[Id], reason: Reason) {
@@ -140,7 +140,7 @@ fn a_refusal_that_keeps_escrow_or_ends_the_old_order_is_caught() {
 }
 
 #[test]
-fn a_replacement_that_hides_or_ignores_a_fill_is_caught() {
+fn a_replacement_that_hides_or_ignores_a_fill_or_ends_another_offer_is_caught() {
     let doctored = |edit: fn(&mut Record) -> bool| {
         let mut forgery = Forgery::new();
         forgery.edit_all(|found| _ = edit(&mut found.record));
@@ -149,24 +149,7 @@ fn a_replacement_that_hides_or_ignores_a_fill_is_caught() {
     assert!(doctored(change!(Record::Effects { replaced: Some(it), .. } => it.filled += 1)));
     assert!(doctored(change!(Record::Effects { replaced: Some(it), .. } => it.counted = 0)));
     assert!(doctored(change!(Record::Effects { replaced: Some(it), .. } => it.reserved += 1)));
-}
-
-#[test]
-fn an_offer_that_is_listed_as_cancelled_before_it_closes_or_though_it_filled_is_caught() {
-    let listing = |offer, back_us| {
-        let event = Event::Cancelled { id: offer, offers: vec![offer], back_us };
-        Forgery::new().with(event)
-    };
-    let closed = Forgery::new().pick(|it| match it.record {
-        Record::Closed { order, cause: Cause::DeadMansSwitch, .. } => Some(order),
-        _ => None,
-    });
-    assert!(!listing(closed, u64::MAX).breaks("answers tell all"));
-    assert!(listing(closed, 0).breaks("answers tell all"));
-    let is_its_close =
-        |it: &Certified| matches!(it.record, Record::Closed { order, .. } if order == closed);
-    let breaches = listing(closed, u64::MAX).without(is_its_close).breaches("answers tell all");
-    assert!(breaches.iter().any(|it| it.contains("it never was")));
+    assert!(doctored(change!(Record::Effects { id, own_offers, .. } => own_offers.push(*id))));
 }
 
 #[test]

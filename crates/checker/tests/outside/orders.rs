@@ -3,9 +3,9 @@
 use crate::forgery::{Forgery, change};
 use harbourline_checker::entries::{Ending, Replies, Ruling, Word};
 use harbourline_checker::evidence::Certified;
-use harbourline_checker::log::{Call, Event, Outage, Reply};
+use harbourline_checker::log::Event;
 use harbourline_checker::signing::action_id;
-use harbourline_checker::wire::{Action, Bytes, Cause, Key, Message, Reason, Record, Request};
+use harbourline_checker::wire::{Action, Cause, Key, Message, Reason, Record, Request};
 use std::collections::HashMap;
 
 #[test]
@@ -106,37 +106,6 @@ fn a_cancel_all_that_is_acknowledged_before_its_orders_close_is_caught() {
     });
     forgery.lists().flatten().filter(|it| it.at == close).for_each(|it| it.at.height += 1_000_000);
     assert!(forgery.breaks("cancel-all closes all"));
-}
-
-#[test]
-fn an_offer_that_its_owner_passed_is_gone_only_in_a_fault_and_if_no_later_order_has_it() {
-    // All takes are told that their offers are gone. Each offer's own answer stands for that of an order which passed it.
-    let is_caught = |is_listed: bool, has_outage: bool, has_trades: bool| {
-        let mut forgery = Forgery::calm();
-        for event in &mut forgery.0 {
-            let Event::Posted { id, call: Call { reply: Reply::Answer(records), .. }, .. } = event
-            else {
-                continue;
-            };
-            for found in records.iter_mut() {
-                if let Record::Completed { id, owner, .. } = found.record {
-                    found.record = Record::Refused { id, owner, reason: Reason::OfferGone };
-                }
-            }
-            let (id, owner, own_offers) = (*id, Bytes([0; 32]), vec![*id]);
-            let record = Record::Effects { id, owner, replaced: None, own_offers, totals: None };
-            let listing = records.first().map(|first| Certified { record, ..first.clone() });
-            records.splice(..0, listing.filter(|_| is_listed));
-        }
-        let outage = Outage { from_ms: 0, to_ms: u64::MAX / 2, groups: Vec::new() };
-        forgery.0.extend(has_outage.then_some(Event::Outage(outage)));
-        let forgery = forgery.without(|it| !has_trades && it.record.settlement().is_some());
-        forgery.says("offers stay fillable", "could not take")
-    };
-    assert!(!is_caught(true, true, false));
-    assert!(is_caught(false, true, false));
-    assert!(is_caught(true, false, false));
-    assert!(is_caught(true, true, true));
 }
 
 #[test]

@@ -90,6 +90,10 @@ impl Story {
         self.genesis.timings.fill_deadline_ms = ms;
     }
 
+    pub fn cost(&self, limit: Limit) -> u64 {
+        self.genesis.cost(limit) as u64
+    }
+
     fn group(&self, side: Side) -> u16 {
         self.genesis.payer(0, side)
     }

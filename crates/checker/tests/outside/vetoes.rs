@@ -171,6 +171,33 @@ fn an_edit_that_places_nothing_needs_the_cause_that_it_is_told() {
 }
 
 #[test]
+fn an_ioc_edit_that_is_cut_short_escrows_just_the_size_that_its_book_gave_it() {
+    let escrowing = |lots| {
+        let mut story = Story::new(0);
+        story.ask(10, 5, 100);
+        story.buy(20, 2, 100, &[(10, 2, 100)]);
+        let (old, order) = (crate::story::id(10), placing(11, Sell, 5, 100, Tif::Ioc));
+        let Placing { limit, tif, .. } = order;
+        let signed = Order { limit, tif, expires_at: None, replaces: Some(old), fee: None };
+        let (id, owner) = (story.sign(MAKER, Sell, None, Action::Place(signed)), OWNER);
+        let order = Placing { party: Party { order: id, owner }, ..order };
+        let ticket =
+            story.enter(Sell, Entry::Replace { old, order, counts_picks: true, most_picked: 5 });
+        story.make(Move::Released(ticket));
+        let amount = story.cost(Limit { lots, ..limit });
+        let receipt = Record::Escrowed { id, owner, amount, offer: None, claiming: true };
+        story.answer(
+            Sell,
+            id,
+            vec![receipt, Record::Refused { id, owner, reason: Reason::Contended }],
+        );
+        story.verdict("escrow is exact")
+    };
+    assert_eq!([5, 3].map(escrowing), [""; 2]);
+    [4, 2].into_iter().for_each(|lots| is_caught(escrowing(lots), "and not"));
+}
+
+#[test]
 fn a_stop_that_carries_a_false_time_or_that_of_too_short_a_switch_is_caught() {
     let stopping = |settings: &[u64], (due_in, through), sent_in| {
         let mut story = Story::new(50);
