@@ -1,7 +1,8 @@
 //! Checkpoints (K3), one file each: a checksum, a length, a [`Table`], and then the chunks.
 
+use crate::Room;
 use crate::directory::Owner;
-use crate::error::{At, Result};
+use crate::error::{At, Result, StoreError};
 use crate::files::{self, Draft};
 use bytes::Bytes;
 use harbourline_types::{codec, io::SavedCheckpoint};
@@ -17,6 +18,8 @@ const HEAD: usize = 8;
 /// The file of chunks that are set aside, and the room before them: the table of about 700.
 const STAGED: &str = "staged";
 const ROOM: u64 = 32 << 10;
+/// Those chunks leave as much free as they take, up to this, for the log that is written meanwhile.
+const MOST_LEFT_FREE: u64 = 64 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Table {
@@ -109,11 +112,23 @@ pub struct Checkpoints {
     /// Oldest first.
     kept: Vec<Opened>,
     staged: Option<(Table, Draft)>,
+    /// The last that did not fit.
+    left_out: Option<u64>,
 }
 
 fn remove_staged(directory: &Path) -> Result<()> {
     let path = directory.join(STAGED);
     fs::remove_file(&path).or_else(files::unless_gone).at(&path)
+}
+
+fn room_at(directory: &Path) -> Room {
+    Room::at(directory).map_or(Room::default(), |[bytes, _]| bytes)
+}
+
+/// Whether a file may get `more` bytes than those `written`.
+fn check_fit(room: Room, more: u64, written: u64) -> io::Result<()> {
+    let fits = room.may_hold(more + (written + more).min(MOST_LEFT_FREE));
+    if fits { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
 }
 
 impl Checkpoints {
@@ -139,7 +154,7 @@ impl Checkpoints {
             kept.extend(opened.filter(|_| newest.is_some()));
         }
         kept.reverse();
-        Ok((Checkpoints { directory, owner, kept, staged: None }, newest, damaged))
+        Ok((Checkpoints { directory, owner, kept, staged: None, left_out: None }, newest, damaged))
     }
 
     /// Durably saves a checkpoint, and deletes all others but the one before.
@@ -154,15 +169,46 @@ impl Checkpoints {
 
     /// Sets aside the next chunk of checkpoint `id`, where it will lie once that is saved.
     pub fn stage(&mut self, id: u64, chunk: &[u8]) -> Result<()> {
+        self.unless_full(id, |this| this.stage_within(id, chunk, room_at)).map(drop)
+    }
+
+    fn stage_within(&mut self, id: u64, chunk: &[u8], room: impl Fn(&Path) -> Room) -> Result<()> {
         let (mut table, mut draft) = self.take_staged(id)?;
+        check_fit(room(&self.directory), chunk.len() as u64, draft.end).at(&self.directory)?;
         table.push(chunk);
         draft.append(chunk)?;
         self.staged = Some((table, draft));
         Ok(())
     }
 
-    /// As [`Self::save`], with the chunks set aside. They are copied only if the table does not fit.
-    pub fn save_staged(&mut self, id: u64, manifest: Bytes, log_from: u64) -> Result<()> {
+    /// The log has all that a member's own checkpoint has, so one that does not fit is left out (K3). Says whether `step` was done.
+    fn unless_full(&mut self, id: u64, step: impl FnOnce(&mut Self) -> Result<()>) -> Result<bool> {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        if self.left_out == Some(id) {
+            return Ok(false);
+        }
+        match step(self) {
+            Err(StoreError::Io(_, error))
+                if matches!(error.kind(), StorageFull | QuotaExceeded) =>
+            {
+                tracing::warn!(
+                    checkpoint = id,
+                    "the disk has no room for a checkpoint, so the log goes on growing"
+                );
+                self.left_out = Some(id);
+                remove_staged(&self.directory).map(|()| false)
+            }
+            done => done.map(|()| true),
+        }
+    }
+
+    /// As [`Self::save`], with the chunks set aside. Says whether they fitted.
+    pub fn save_staged(&mut self, id: u64, manifest: Bytes, log_from: u64) -> Result<bool> {
+        self.unless_full(id, |this| this.publish_staged(id, manifest, log_from))
+    }
+
+    /// They are copied only if the table does not fit before them.
+    fn publish_staged(&mut self, id: u64, manifest: Bytes, log_from: u64) -> Result<()> {
         let (mut table, draft) = self.take_staged(id)?;
         (table.manifest, table.log_from) = (manifest, log_from);
         if let Some(fitted) = table.fitted_before(ROOM) {
@@ -170,6 +216,7 @@ impl Checkpoints {
             draft.publish(&files::numbered(&self.directory, id, EXTENSION))?;
             return self.keep(fitted);
         }
+        check_fit(room_at(&self.directory), draft.end, 0).at(&self.directory)?;
         let read = |at: &Extent| draft.read_at(ROOM + at.offset, at.length).map(Bytes::from);
         self.write_whole(&table, table.chunks.iter().map(read))?;
         remove_staged(&self.directory)?;
@@ -232,4 +279,26 @@ impl Checkpoints {
     fn find(&self, id: u64) -> Option<&Opened> {
         self.kept.iter().find(|opened| opened.table.id == id)
     }
+}
+
+#[test]
+fn a_checkpoint_that_would_fill_the_disk_is_left_out_and_the_next_is_saved() {
+    let data = tempfile::tempdir().unwrap();
+    let mut checkpoints = Checkpoints::open(data.path(), Owner::ZERO).unwrap().0;
+    let chunk = [7; 100 << 10];
+    let mut is_saved = |id, free: u64| {
+        let room = |directory: &Path| {
+            let staged = fs::metadata(directory.join(STAGED)).unwrap().len();
+            Room { total: 1 << 30, free: free.checked_sub(staged).expect("it has filled the disk") }
+        };
+        for _ in 0..10 {
+            checkpoints.unless_full(id, |it| it.stage_within(id, &chunk, room)).unwrap();
+        }
+        let is_saved = checkpoints.save_staged(id, Bytes::new(), 0).unwrap();
+        assert!(!checkpoints.directory.join(STAGED).exists());
+        (is_saved, files::numbers(&checkpoints.directory, EXTENSION).unwrap())
+    };
+    assert_eq!(is_saved(1, 3 << 20), (true, vec![1]));
+    assert_eq!([is_saved(2, 500 << 10), is_saved(3, 1 << 20)], [(); 2].map(|()| (false, vec![1])));
+    assert_eq!(is_saved(4, 3 << 20), (true, vec![1, 4]));
 }

@@ -145,7 +145,8 @@ pub fn replace<P: AsRef<[u8]>>(
     pieces: impl IntoIterator<Item = Result<P>>,
 ) -> Result<()> {
     let mut draft = Draft::create(parent(path).join("draft"), 0)?;
-    pieces.into_iter().try_for_each(|piece| draft.append(piece?.as_ref()))?;
+    let written = pieces.into_iter().try_for_each(|piece| draft.append(piece?.as_ref()));
+    written.inspect_err(|_| drop(fs::remove_file(&draft.path)))?;
     draft.publish(path)
 }
 

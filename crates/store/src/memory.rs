@@ -30,6 +30,7 @@ pub struct MemoryDisk {
     /// As [`Holdings::is_nearly_full`].
     pub is_nearly_full: bool,
     pub is_packing: bool,
+    pub has_no_room_for_checkpoints: bool,
     damaged: bool,
     evidence: BTreeMap<String, Bytes>,
     /// The rows for the next format.
@@ -73,6 +74,10 @@ impl MemoryDisk {
             DiskOp::StageChunk { id, chunk } => {
                 self.staged.retain(|staged| staged.0 == id);
                 self.staged.push((id, chunk));
+            }
+            DiskOp::SaveStaged { id, .. } if self.has_no_room_for_checkpoints => {
+                self.staged.clear();
+                return Some(DiskReply::CheckpointLeftOut(id));
             }
             DiskOp::SaveStaged { id, manifest, log_from } => {
                 let chunks = self.staged.drain(..).filter(|s| s.0 == id).map(|s| s.1).collect();

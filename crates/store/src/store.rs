@@ -459,9 +459,12 @@ fn run_checkpoints(
                 continue;
             }
             DiskOp::SaveStaged { id, manifest, log_from } => {
-                saved.save_staged(id, manifest, log_from)?;
-                Upgrade::to_this(data).tidy(id)?;
-                DiskReply::CheckpointSaved(id)
+                if saved.save_staged(id, manifest, log_from)? {
+                    Upgrade::to_this(data).tidy(id)?;
+                    DiskReply::CheckpointSaved(id)
+                } else {
+                    DiskReply::CheckpointLeftOut(id)
+                }
             }
             DiskOp::ReadChunk { token, checkpoint, index } => {
                 DiskReply::Chunk { token, chunk: saved.chunk(checkpoint, index)? }

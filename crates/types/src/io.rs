@@ -95,7 +95,8 @@ pub enum DiskOp {
     /// Sets aside the next chunk of a checkpoint that is not yet certified, so that it need not stay
     /// in memory. A restart, or a chunk with another `id`, drops those set aside before.
     StageChunk { id: u64, chunk: Bytes },
-    /// As [`DiskOp::SaveCheckpoint`], with the chunks that were set aside under `id`.
+    /// As [`DiskOp::SaveCheckpoint`], with the chunks that were set aside under `id`. If those did not
+    /// fit, nothing changes, and the reply is [`DiskReply::CheckpointLeftOut`].
     SaveStaged { id: u64, manifest: Bytes, log_from: u64 },
     /// Durably saves the rows for the next format, and all history so far; then
     /// [`DiskReply::ExportSaved`] (V3).
@@ -146,6 +147,7 @@ pub enum DiskReply {
     Synced(u64),
     Probed,
     CheckpointSaved(u64),
+    CheckpointLeftOut(u64),
     ExportSaved,
     Log {
         token: u64,

@@ -666,6 +666,27 @@ fn an_idle_group_that_is_short_of_space_drops_its_log() {
 }
 
 #[test]
+fn members_with_no_room_for_a_checkpoint_keep_their_logs_serve_cancels_and_save_a_later_one() {
+    let mut tuning = frequent_checkpoints();
+    tuning.ordering.checkpoint_ratio = 1_000;
+    let mut net = Net::new(3, &[BROKER], &tuning);
+    let asks = Vec::from_iter((0..50).map(|_| rest(&mut net, 0, Side::Sell, 10, 1)));
+    let set_full = |net: &mut Net, is_full| {
+        [0, 3].into_iter().for_each(|it| net.disks[it].has_no_room_for_checkpoints = is_full)
+    };
+    set_full(&mut net, true);
+    set_two_short(&mut net, 1);
+    let before = net.disks[0].log_bytes();
+    net.run(100_000);
+    assert!(net.disks[0].log_bytes() > before);
+    let cancel = act(&mut net, 0, Action::Cancel { order: asks[0] }).0;
+    assert!(matches!(cancel.record, Record::Closed { .. }));
+    set_full(&mut net, false);
+    net.run(100_000);
+    assert!(net.disks[0].log_bytes() < before / 2);
+}
+
+#[test]
 fn one_short_disk_stops_trade_beside_a_dead_member_and_not_beside_a_far_one() {
     let (mut net, far) = (network(), MEMBERS[1]);
     let mut step = slow_links(&mut net, move |from, to| 40 * u64::from([from, to].contains(&far)));

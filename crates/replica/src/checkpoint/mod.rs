@@ -318,6 +318,14 @@ impl Checkpoints {
         }
     }
 
+    /// The disk had no room for it, so the one before stands, with its log.
+    pub fn on_left_out(&mut self, number: u64) {
+        if matches!(&self.progress, Progress::Saving(offer, _) if offer.manifest.number() == number)
+        {
+            self.progress = Progress::Idle;
+        }
+    }
+
     /// Writes a checkpoint from the others to disk.
     fn save_fetched(&mut self, cx: &mut Context, offer: &Offer, chunks: Vec<Bytes>) {
         self.state_bytes = total_size(&chunks);
