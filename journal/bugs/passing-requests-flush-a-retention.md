@@ -19,6 +19,6 @@ Two other ways round it are closed too: [another's name](stranger-fills-history-
 
 A least age, with refusals for the heaviest writers when it is at risk, was built and [measured](../1620-a-least-age-for-history.md). It lost no history in any of four floods. But one trader could then get others' ioc orders refused, and floods of bids or from many keys were not held back, so they would fill the disk. It is kept as a trial. [1820](../1820-what-a-flood-may-cost.md) says why no rule that goes by bytes can do it.
 
-Such a key can also go on sending cancels that find nothing to a group that is short of space, until its reserve is gone. `known_issue_a_funded_keys_cancels_of_nothing_use_the_last_half_of_a_reserve` shows that they are stored, but no disk was filled so.
+[1961](../1961-what-no-rule-can-keep.md) shows that any rule which refuses nobody must delete by owner, and in proportion to funds. Such a key could also use up a short group's reserve, which [is fixed](funded-cancels-use-up-a-reserve.md).
 
 **Test.** `requests_that_history_is_about_to_drop_push_nothing_out_of_the_retention`, and `known_issue_a_flood_from_a_key_with_funds_pushes_older_history_out_of_the_retention`.

@@ -1,6 +1,6 @@
 # A stranger's cancels fill a group's disks
 
-**Fixed,** for keys with no funds. [One with funds](passing-requests-flush-a-retention.md) can still do it. A tester found it with `ledger8-strangers-cancels-stop-a-group`.
+**Fixed,** and later [for keys with funds](funded-cancels-use-up-a-reserve.md) too. A tester found it with `ledger8-strangers-cancels-stop-a-group`.
 
 **How it showed.** One key with no funds sent cancels of orders that did not exist, to members with small disks. History kept them on top of the retention. At the reserve the group refused orders but went on storing the cancels, until its members stopped.
 

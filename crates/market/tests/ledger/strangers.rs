@@ -144,3 +144,34 @@ fn orders_with_no_funds_that_wait_use_half_the_allowance_and_none_of_a_retention
     assert_eq!(s.outcome(grant), Ok(0));
     s.finish();
 }
+
+#[test]
+fn a_spent_allowance_keeps_nobody_from_spending_what_a_certificate_gives() {
+    for (offer, order, paid_in) in
+        [(sell(10, 1), buy(10, 1), BASE), (buy(10, 1), sell(10, 1), QUOTE)]
+    {
+        let mut s = Script::new(2, 2);
+        let pay = |amount| Action::Transfer { to: account(1), amount };
+        let emptying = s.act(OWNER, paid_in, pay(FUNDS));
+        assert_eq!(s.outcome(emptying), Ok(0));
+        let is_refused = |stranger| {
+            let mut actions = vec![Action::Cancel { order: emptying }; 250];
+            actions[0] = Action::GrantKey { key: account(GRANTED) };
+            let request = s.request(stranger, paid_in, actions);
+            let grant = s.submit(stranger, &request);
+            s.outcome(grant) == Err(Reason::BondNeeded)
+        };
+        assert!((1_000..1_200).any(is_refused));
+        s.rest(1, offer);
+        let taker = s.place(OWNER, order, TimeInForce::Ioc);
+        s.run_for(12);
+        s.cut.insert(paid_in);
+        assert_eq!((s.outcome(taker), s.holds(OWNER, paid_in)), (Ok(1), (-(FUNDS as i64), 0)));
+        let spending = s.act(OWNER, paid_in, pay(1));
+        s.run_for(20);
+        assert!(!s.answers.contains_key(&spending));
+        s.cut.clear();
+        assert_eq!(s.outcome(spending), Ok(0));
+        s.finish();
+    }
+}

@@ -25,9 +25,10 @@ pub fn check(world: &World, records: &Records) -> Result<()> {
             _ => {}
         }
     }
+    // Only its first sending counts.
     for take in &world.sent {
-        let (Action::Take { limit, offer, .. }, Some(&told_at)) =
-            (&take.act.action, refusals.get(&take.id))
+        let (Action::Take { limit, offer, .. }, Some(told_at)) =
+            (&take.act.action, refusals.remove(&take.id))
         else {
             continue;
         };
