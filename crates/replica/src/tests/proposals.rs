@@ -140,3 +140,24 @@ fn a_block_that_is_due_calls_for_the_inputs_that_are_held_and_then_carries_them(
     let is_both = |inputs: &[_]| inputs == [0, 1].map(super::toy::input);
     assert!(logged(&world, 1).iter().any(|(_, inputs)| is_both(inputs)));
 }
+
+/// An overdue block shrinks the next, so that a queue which fitted comes to overflow between two waves.
+#[test]
+fn no_block_goes_without_the_inputs_that_are_held_though_its_queue_overflows_as_it_is_made() {
+    for (queued, proposer) in (2..10).flat_map(|queued| ALL.map(|p| (queued, p))) {
+        let mut conditions = Conditions::all_working();
+        conditions.settings.block_bytes = 100;
+        conditions.settings.pacing.wave_gap = 300 * MS;
+        let mut world = World::running(1, conditions);
+        world.holds_inputs = true;
+        world.submit(proposer, Urgency::Urgent);
+        world.run_for(SECOND);
+        for other in [1, 2].map(|it| (proposer + it) % ALL.len()) {
+            world.processes[other].paused_until = world.now + 100 * MS;
+        }
+        world.submit(proposer, Urgency::Urgent);
+        world.run_for(20 * MS);
+        (0..queued).for_each(|_| _ = world.submit(proposer, Urgency::Urgent));
+        world.settle(&ALL, false);
+    }
+}

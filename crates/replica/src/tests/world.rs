@@ -137,6 +137,8 @@ pub struct World {
     pub checks_keys: bool,
     /// Whether a checkpoint may lack its third signature, as after damage to the log.
     pub saves_with_two_votes: bool,
+    /// Whether each tick begins with inputs that wait for their check, as a peer's may.
+    pub holds_inputs: bool,
     /// Jobs that have gone to an executing thread.
     pub executions: u64,
     /// Runs before each tick of process 0, and when it has said yes.
@@ -163,6 +165,7 @@ impl World {
             messages: 0,
             checks_keys: false,
             saves_with_two_votes: false,
+            holds_inputs: false,
             executions: 0,
             probe: (|_| false, Vec::new()),
             links: BTreeMap::new(),
@@ -461,7 +464,16 @@ impl World {
         let replica = self.processes[p].replica.as_mut().unwrap();
         self.probe.1.extend((p == 0 && self.probe.0(replica)).then_some(self.now));
         replica.waive_checkpoint_votes(self.saves_with_two_votes.into());
+        let queued = replica.backlog().inputs;
+        self.holds_inputs.then(|| replica.expect_inputs(true));
         replica.tick(now);
+        if self.holds_inputs {
+            assert!(replica.backlog().inputs >= queued, "held inputs have missed a block");
+            if replica.calls_for_inputs() {
+                replica.expect_inputs(false);
+                replica.tick(now);
+            }
+        }
         while let Some(event) = self.processes[p].replica.as_mut().unwrap().poll_event() {
             match event {
                 Event::Send { to, mut message } => {

@@ -13,6 +13,7 @@ use harbourline_types::{Height, Millis, NetworkId, Thinned};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::slice::Iter;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -31,6 +32,7 @@ const REST: u32 = 3;
 const BUSY_REST: u32 = 20;
 /// A busy peer's packer mostly waits for a core, so its rest needs a bound.
 const LONGEST_BUSY_REST: Duration = Duration::from_secs(1);
+const LOOK_FOR_A_STOP: Duration = Duration::from_millis(50);
 
 /// Why a file is written again. Either way it gets both.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,7 +114,7 @@ pub fn rewrite(
         };
         let started = Instant::now();
         let pack = commits.and_then(|commits| match is_large {
-            true => pack_when_idle(&commits, network).at(path),
+            true => pack_when_idle(commits, *network, catalog).at(path),
             false => Ok(harbourline_pack::quickly(&commits)),
         });
         let rest = match catalog.lock().is_peer_busy() {
@@ -127,15 +129,20 @@ pub fn rewrite(
     Ok((written.inspect_err(|_| drop(super::delete(&draft)))?, unpaid))
 }
 
-/// The thread that waits for an idle core holds no lock of the store's.
-fn pack_when_idle(commits: &[Bytes], network: &NetworkId) -> io::Result<Pack> {
-    thread::scope(|scope| {
-        let packer = thread::Builder::new().name("packer".into()).spawn_scoped(scope, || {
-            Background::Idle.enter();
-            harbourline_pack::tightly(commits, network)
-        });
-        Ok(packer?.join().expect("packing does not panic"))
-    })
+/// The thread that waits for an idle core holds no lock of the store's, and no file. So a stop leaves it behind.
+fn pack_when_idle(commits: Vec<Bytes>, network: NetworkId, catalog: &Shared) -> io::Result<Pack> {
+    let (done, packed) = mpsc::channel();
+    thread::Builder::new().name("packer".into()).spawn(move || {
+        Background::Idle.enter();
+        drop(done.send(harbourline_pack::tightly(&commits, &network)));
+    })?;
+    loop {
+        match packed.recv_timeout(LOOK_FOR_A_STOP) {
+            Err(RecvTimeoutError::Timeout) if !catalog.lock().stopping => {}
+            Err(RecvTimeoutError::Timeout) => return Err(ErrorKind::Interrupted.into()),
+            packed => return Ok(packed.expect("packing does not panic")),
+        }
+    }
 }
 
 /// The blocks at `path`, if they have just the heights of `file`.
