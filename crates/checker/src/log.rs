@@ -62,6 +62,7 @@ pub struct Outage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Link {
     pub height: u64,
+    pub time: u64,
     pub digest: Digest,
     pub previous: Digest,
 }

@@ -23,7 +23,24 @@ pub fn revoked_for_good(view: &View, tally: &mut Tally) {
 }
 
 /// The longest that a sender waits for its keeper's word (D18). No end waits longer in a keeper.
-pub const ALONE_MS: u64 = 4_500;
+const ALONE_MS: u64 = 4_500;
+/// A group that makes no commit for longer has stalled, and its wait leaves that time out (F6).
+const STALL_MS: u64 = 500;
+
+/// The commit by which `group` has waited that long, from `since` on.
+pub fn alone_by(view: &View, group: u16, since: u64) -> u64 {
+    let links = view.chains.get(&group).copied().unwrap_or_default();
+    let mut until = since + ALONE_MS;
+    for pair in links[links.partition_point(|it| it.time < since)..].windows(2) {
+        let gap = pair[1].time.saturating_sub(pair[0].time);
+        if pair[0].time > until {
+            break;
+        } else if gap > STALL_MS {
+            until += gap;
+        }
+    }
+    view.timeline.height_after(group, until)
+}
 
 /// Whether a switch that was due at `due` ended `offer` in time: its group stopped that market by the first commit after
 /// then, however short the switch, and the offer closed no later than any end would (D13).
@@ -41,8 +58,7 @@ pub fn has_fired(view: &View, (id, offer): (Id, &Act), due: u64) -> bool {
     let unseen = (!view.alone).then_some(due);
     let stopped =
         stops.into_iter().flatten().map(|it| it.0).rfind(is_due).map(|it| it.time).or(unseen);
-    end.at.height
-        <= stopped.map_or(by, |time| view.timeline.height_after(id.group, time + ALONE_MS))
+    end.at.height <= stopped.map_or(by, |time| alone_by(view, id.group, time))
 }
 
 /// The switch closes no offer before its time, and stops each that it covers on time.

@@ -1,6 +1,6 @@
 //! A ledger's timers, by its own time: expiry (D14) and the retries of a sweep (C5).
 
-use super::guards::ALONE_MS;
+use super::guards::alone_by;
 use super::view::View;
 use super::{Tally, require};
 use crate::wire::{Action, Reason, Record, Side};
@@ -24,7 +24,7 @@ pub fn offers_expire(view: &View, tally: &mut Tally) {
             let keeper = view.genesis.payer(order.limit.market, Side::Sell);
             let done = view.steps.done.get(&(keeper, id.group, *number));
             let heard = done.and_then(|at| view.steps.heard_by(*at, id.group)).unwrap_or(u64::MAX);
-            by = heard.min(view.timeline.height_after(id.group, sent.time + ALONE_MS)).max(by);
+            by = heard.min(alone_by(view, id.group, sent.time)).max(by);
         }
         require!(
             tally,

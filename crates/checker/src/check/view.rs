@@ -3,7 +3,7 @@
 use super::steps::Steps;
 use super::timeline::Timeline;
 use crate::evidence::Certified;
-use crate::log::{Admission, Call, Decision, Event, Reply};
+use crate::log::{Admission, Call, Decision, Event, Link, Reply};
 use crate::signing::action_id;
 use crate::wire::{
     Action, Cause, Digest, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Reason, Record, Ref,
@@ -55,6 +55,8 @@ pub struct View<'a> {
     pub last: BTreeMap<Ref, &'a Certified>,
     /// Each trade that a group settled, by group and fill.
     pub settled: HashMap<(u16, FillId), Vec<&'a Trade>>,
+    /// Each group's commits, oldest first.
+    pub chains: HashMap<u16, &'a [Link]>,
     pub decisions: Vec<Decision>,
     pub timeline: Timeline,
     pub steps: Steps<'a>,
@@ -244,7 +246,7 @@ impl<'a> View<'a> {
             bail!("the record has no start");
         };
         let (accounts, funder, alone) = (accounts.iter().copied().collect(), *funder, *alone);
-        let (acts, histories, claims, last, settled, decisions) = Default::default();
+        let (acts, histories, claims, last, settled, chains, decisions) = Default::default();
         let mut view = Self {
             events,
             genesis,
@@ -257,6 +259,7 @@ impl<'a> View<'a> {
             claims,
             last,
             settled,
+            chains,
             decisions,
             timeline: Timeline::of(events),
             steps: Steps::of(events),
@@ -305,6 +308,7 @@ impl<'a> View<'a> {
                     }
                 }
             }
+            Event::Chain { group, links, .. } => _ = self.chains.insert(*group, links),
             Event::Decided(decision) => self.decisions.push(*decision),
             Event::Claims { offer, records } => _ = self.claims.insert(*offer, records),
             _ => {}

@@ -86,7 +86,8 @@ fn chain(brokers: &Brokers, group: u16) -> Result<[Event; 3]> {
         for (Extract { header, lineage, .. }, digest) in page {
             // A large commit comes in parts.
             if header.height >= next {
-                links.push(Link { height: header.height, digest, previous: header.previous });
+                let (height, time, previous) = (header.height, header.time, header.previous);
+                links.push(Link { height, time, digest, previous });
                 newcomers = lineage.into_iter().map(|it| it.replacement.member).collect();
                 next = header.height + 1;
             }

@@ -3,7 +3,7 @@
 use crate::forgery::Forgery;
 use harbourline_checker::entries::*;
 use harbourline_checker::evidence::Certified;
-use harbourline_checker::log::{Call, Event, Reply};
+use harbourline_checker::log::{Call, Event, Link, Reply};
 use harbourline_checker::request::Stamp;
 use harbourline_checker::signing::action_id;
 use harbourline_checker::wire::*;
@@ -15,6 +15,7 @@ pub struct Story {
     records: Vec<Certified>,
     /// What the clients and operators did.
     pub events: Vec<Event>,
+    links: Vec<Link>,
     height: u64,
     time: u64,
     /// The messages so far of the keeper and of the sender.
@@ -79,9 +80,17 @@ impl Story {
             serde_json::from_str(include_str!("../../../../docs/protocol/vectors.json")).unwrap();
         let mut genesis: Genesis = serde_json::from_value(vectors["genesis"].take()).unwrap();
         genesis.cancel_delays.insert(genesis.markets[0].name.clone(), delay_ms);
-        let (records, events) = Default::default();
-        let mut story =
-            Self { genesis, records, events, height: 0, time: START_MS, said: [0; 2], numbers: 0 };
+        let (records, events, links) = Default::default();
+        let mut story = Self {
+            genesis,
+            records,
+            events,
+            links,
+            height: 0,
+            time: START_MS,
+            said: [0; 2],
+            numbers: 0,
+        };
         story.after(0);
         story
     }
@@ -107,6 +116,8 @@ impl Story {
     /// Both groups begin a commit, in which the keeper answers a read.
     pub fn after(&mut self, ms: u64) {
         (self.height, self.time) = (self.height + 1, self.time + ms);
+        let (digest, previous) = (Bytes([0; 32]), Bytes([0; 32]));
+        self.links.push(Link { height: self.height, time: self.time, digest, previous });
         let reading = Reading::Health { open_fills: 0, in_doubt: Vec::new(), resting_offers: 0 };
         let record = Record::Reading { id: id(0), query: Query::Health, reading };
         let reply = Reply::Answer(vec![self.certify(Side::Sell, record)]);
@@ -240,6 +251,8 @@ impl Story {
     /// The breaches of one check, a line each.
     pub fn verdict(mut self, check: &str) -> String {
         self.after(10_000);
+        let (group, links, newcomers) = (self.group(Side::Sell), self.links, Vec::new());
+        self.events.push(Event::Chain { group, links, newcomers });
         let funder = Bytes([0; 32]);
         let start =
             Event::Start { genesis: self.genesis, accounts: Vec::new(), funder, alone: false };

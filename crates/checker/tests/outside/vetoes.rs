@@ -219,3 +219,31 @@ fn a_stop_that_carries_a_false_time_or_that_of_too_short_a_switch_is_caught() {
         is_caught(verdict, "of no switch");
     }
 }
+
+#[test]
+fn a_switchs_offer_closes_within_four_and_a_half_seconds_of_its_groups_running_time() {
+    let closing = |stall_ms, running_ms| {
+        let mut story = Story::new(0);
+        let limit = Limit { market: 0, side: Sell, price: 100, lots: 1 };
+        let order = Order { limit, tif: Tif::Gtc, expires_at: None, replaces: None, fee: None };
+        let (id, owner) = (story.sign(MAKER, Sell, None, Action::Place(order)), OWNER);
+        let receipt =
+            Record::Escrowed { id, owner, amount: 1, offer: Some(limit), claiming: false };
+        story.answer(Sell, id, vec![receipt]);
+        arm_session(&mut story, Sell, 1);
+        story.after(100);
+        story.after(stall_ms);
+        (0..running_ms / 100).for_each(|_| story.after(100));
+        let cause = Cause::DeadMansSwitch;
+        story.answer(
+            Sell,
+            id,
+            vec![Record::Closed { order: id, owner, cause, filled: 0, released: 1 }],
+        );
+        story.verdict("a session's switch fires")
+    };
+    assert_eq!([closing(500, 4_100), closing(3_000, 4_600)], [""; 2]);
+    [closing(500, 4_200), closing(3_000, 4_700)]
+        .into_iter()
+        .for_each(|it| is_caught(it, "was due"));
+}
