@@ -7,3 +7,4 @@
 1. What are those bytes, and what does the hub order meanwhile?
 2. Which remedy for lateness causes them: records that leave the cache, watches that lapse, backup senders, or streams that are said again?
 3. Are the fills that the replay calls "unseen by their takers" those whose watches have lapsed?
+4. With copies gone, does the hub come back? And what do those changes cost at the peak, and in a surge?
