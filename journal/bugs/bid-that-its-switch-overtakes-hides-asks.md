@@ -1,11 +1,13 @@
-# A bid that its switch overtakes hides later asks
+# A bid that its switch overtook hid later asks
 
-**Open.** The judge found it in 4 of 8,000 fresh races with switches and quotes.
+**Fixed.** The judge found it in 6 of 24,000 fresh races with switches and quotes.
 
-**How it shows.** A bid is escrowed a few milliseconds before its owner's switch is due, and crosses asks that were escrowed after that time. Nothing trades that should not. But for a round trip other buyers pass those asks, and pay more or come out short.
+**How it showed.** A bid was escrowed a few milliseconds before its owner's switch was due, and crossed asks that were escrowed after that time. For a round trip other buyers passed those asks, and paid more or came out short.
 
-**Cause.** The book picks the asks for the bid, and the sender refuses the picks ([D13](../../docs/protocol/book.md#d13-stops)). A warning makes a late sale wait for a bid that rests. It does not hold a bid that takes.
+**Cause.** The book picked the asks for the bid, and the sender refused the picks ([D13](../../docs/protocol/book.md#d13-stops)). A warning made a late sale wait for a bid that rests. It did not hold a bid that takes, and an owner's first order in a market was sent ahead of its warning.
 
-**A likely fix.** A bid of a warned owner would leave out the asks that are dated from its switch's time on. Those would then have to wait as late sales do, or the book would be crossed. It was not tried.
+**Fix.** Such a bid waits in the line for the sender's word, as a late sale does, and [the stop vetoes it](waiting-order-trades-after-its-switch.md). The warning goes ahead of the order. To have the bid leave those asks out was the first idea, but it would then rest across them.
 
-**Test.** `known_issue_a_bid_that_its_switch_overtakes_hides_later_asks`, in `market`.
+**Cost.** If the switch was renewed in its last hop, the bid waits for the rest of that hop.
+
+**Test.** `a_bid_that_its_switch_overtakes_hides_no_later_ask`, in `market`.

@@ -1,11 +1,15 @@
-# An offer that a fill holds at an upgrade loses its rank
+# An offer that a fill held at an upgrade lost its rank
 
-**Open.** It is [a limit of the design](../957-no-book-outlives-an-upgrade.md) that the manual did not state. The changelog of release 0.7.0 says that offers keep their places.
+**Fixed.** It was [a limit of the design](../957-no-book-outlives-an-upgrade.md) that the manual did not state.
 
-**How it shows.** An offer that an undecided fill still holds, when its turn comes to enter the new book, enters only once that fill has ended. It is then behind the others at its price.
+**How it showed.** An offer that an undecided fill still held, when its turn came to enter the new book, entered only once that fill had ended. It was then behind the others at its price, and takers had meanwhile gone past its free lots.
 
-From format 7, a bid's replacement also ranks by its receipt, which came one exchange after it had come to rest.
+**Cause.** A keeper had one queue of unsent asks for all its markets. To wait for one fill would have kept them all down, so a held offer stepped aside.
 
-Entering such an offer at its rank, with those lots picked, was not tried.
+**Fix.** There is a queue for each other group, and a held offer waits at its head. The list of those that had stepped aside is gone.
 
-**Test.** None.
+To enter it at its rank with those lots picked was weighed. That needs a new kind of entry in four books, and takers would still go past lots that come back.
+
+**Cost.** The two groups' markets stay down until that fill has ended. It was undecided because they, or a sweep's third group, were cut off, so they are mostly down for that anyway.
+
+**Test.** `an_offer_that_an_undecided_fill_holds_keeps_its_rank` and `a_held_ask_keeps_no_other_pairs_market_down`, in `market`.

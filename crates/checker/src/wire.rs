@@ -465,12 +465,12 @@ impl Record {
             | Self::Refused { id, .. }
             | Self::Closed { cause: Cause::Cancel(id), .. }
             | Self::NothingToCancel { id, .. }
-            | Self::Reduced { id, .. }
             | Self::Transferred { id, .. }
             | Self::Trickled { id, .. }
             | Self::Duplicate { id, .. }
             | Self::Acknowledged { id, .. }
             | Self::StopDone { id, .. } => Some(*id),
+            Self::Reduced { id, .. } if id.admit_by > 0 => Some(*id),
             _ => None,
         }
     }

@@ -65,7 +65,9 @@ impl Trading {
         let own = order.replacement.take_if(|it| it.id == Some(reduced.id));
         let old = own.map(|own| std::mem::replace(&mut order.terms, own.terms).name);
         order.terms.limit.lots = lots;
-        let report = |kind| order.report(&self.genesis, kind, &format!("N-{}", reduced.id), time);
+        let step = if reduced.is_interim() { format!("-{}", reduced.size) } else { String::new() };
+        let name = format!("N-{}{step}", reduced.id);
+        let report = |kind| order.report(&self.genesis, kind, &name, time);
         match old {
             Some(old) => {
                 wire.report(report('5').with(ORIG_CL_ORD_ID, &old));

@@ -285,6 +285,7 @@ impl Machine for Exchange {
         self.advance_upgrade(out);
         self.tend_books(out);
         self.tend_entries(out);
+        self.free_undecided(out);
         self.give_up_counts(out);
         self.give_up_races(out);
         self.resume_actions(out);

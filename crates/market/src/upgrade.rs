@@ -142,9 +142,6 @@ impl Exchange {
             self.end_waiting(&owner, may_go, Reason::GroupUnreachable, out);
         }
         self.end_sweeps_in_no_fill(out);
-        for order in Vec::from_iter(self.trading.edits.undecided.keys().copied()) {
-            self.decide_reductions(order, out);
-        }
         // No order that was signed before an upgrade can run after it (O8).
         self.dismiss_lapsed_reductions(Millis::MAX, usize::MAX, out);
     }

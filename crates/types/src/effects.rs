@@ -75,7 +75,7 @@ impl Duplicate {
     }
 }
 
-/// The answer to a reduction that leaves its order in the book (O17).
+/// The answer to a reduction that leaves its order in the book (O17), or an [interim](Reduced::is_interim) step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reduced {
     pub id: ActionId,
@@ -88,4 +88,12 @@ pub struct Reduced {
     pub filled: Lots,
     /// Zero if the order was no larger already.
     pub released: Lots,
+}
+
+impl Reduced {
+    /// Whether it answers nothing, and only frees what no fill holds while a reduction waits for those (D18). Its id
+    /// is then that reduction's with no admit-by time, which is no action's.
+    pub fn is_interim(&self) -> bool {
+        self.id.admit_by == 0
+    }
 }

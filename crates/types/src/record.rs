@@ -444,7 +444,7 @@ impl Record {
             | Record::Reading { id, .. }
             | Record::Provisional { id, .. } => Some(*id),
             Record::Duplicate(duplicate) => Some(duplicate.id),
-            Record::Reduced(reduced) => Some(reduced.id),
+            Record::Reduced(reduced) if !reduced.is_interim() => Some(reduced.id),
             _ => None,
         }
     }

@@ -80,7 +80,7 @@ impl AccountCommit {
             Record::Transferred { id, from, .. } | Record::Trickled { id, from, .. } => {
                 (from == account).then_some(id)
             }
-            Record::Reduced(ref reduced) => Some(reduced.id),
+            Record::Reduced(_) => record.subject(),
             Record::Noted { id, .. }
             | Record::Closed(Closed { cause: CloseCause::Cancel(id), .. }) => Some(id),
             _ => None,

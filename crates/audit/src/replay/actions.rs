@@ -221,8 +221,12 @@ impl Actions {
 
     /// Whether its owner has asked to cancel, reduce or replace `order`, and has no answer yet.
     pub fn is_taking_back(&self, order: ActionId, owner: &Account) -> bool {
-        let mut askers = self.targets_of(order).filter_map(|it| self.by_target.get(&it)).flatten();
-        askers.any(|id| self.pending(id, owner).is_some())
+        self.takers_back(order).any(|id| self.pending(id, owner).is_some())
+    }
+
+    /// The actions that have named `order` to take it back.
+    pub fn takers_back(&self, order: ActionId) -> impl Iterator<Item = &ActionId> {
+        self.targets_of(order).filter_map(|it| self.by_target.get(&it)).flatten()
     }
 
     /// Whether its owner has lately asked to reduce an order to `size`.

@@ -10,7 +10,7 @@ use crate::violation::{Check, fault, require};
 use harbourline_types::book::{Entries, Entry, Placing, Scope, Stop};
 use harbourline_types::{
     Account, Action, ActionId, FillId, GroupId, Height, KeyMark, Limit, Lots, MarketId,
-    MarketState, Millis, Party, PublicKey, Serial, Side, TimeInForce,
+    MarketState, Millis, Party, PublicKey, RecordRef, Serial, Side, TimeInForce,
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -26,7 +26,7 @@ pub(super) struct Unentered {
     /// Which order of this group's was last entered in each market, by their count.
     last: Map<MarketId, u64>,
     /// In this commit.
-    picked_in_stops: Vec<ActionId>,
+    picked_in_stops: Vec<(ActionId, RecordRef)>,
 }
 
 pub(super) struct Signing {
@@ -118,7 +118,7 @@ impl Replay {
         None
     }
 
-    /// An offer from before an upgrade is to be entered again, in its turn. One that a fill holds has none.
+    /// An offer from before an upgrade is to be entered again, in its turn. In format 7, one that a fill held had none.
     pub(super) fn expect_again(&mut self, id: ActionId) {
         self.orders.note(&id, |order| order.made = 0);
         let Some(offer) = self.orders.get(&id) else { return };
@@ -135,7 +135,7 @@ impl Replay {
             date: 0,
         };
         let signing = Signing { order, replaces: None };
-        if offer.is_reserved() {
+        if offer.is_reserved() && !self.rules.has(Rule::OneLine) {
             self.unentered.edits.insert(id, signing);
         } else {
             self.expect_entry(signing);
@@ -202,19 +202,20 @@ impl Replay {
 
     /// An offer may be picked until its owner's stop takes effect in its book (D13).
     pub(super) fn note_picked_in_stop(&mut self, id: ActionId) {
-        self.unentered.picked_in_stops.push(id);
+        self.unentered.picked_in_stops.push((id, self.at));
     }
 
-    /// Each such stop has been entered. A keeper's may still be in its queue, but not behind a later order.
+    /// Each stop from before such a pick has been entered. A keeper's may still be in its queue, but not behind a later
+    /// order.
     pub(super) fn check_stops_entered(&mut self) -> Check {
-        for id in std::mem::take(&mut self.unentered.picked_in_stops) {
+        for (id, at) in std::mem::take(&mut self.unentered.picked_in_stops) {
             let Some(order) = self.orders.get(&id).filter(|order| !order.is_ending) else {
                 continue;
             };
             let Limit { market, side, .. } = order.parts[0].limit;
             let last = self.unentered.last.get(&market).copied().unwrap_or(0);
             let is_missing = |through| side == Side::Buy || through < last;
-            let is_passed = self.stops.unentered(order, market).any(is_missing);
+            let is_passed = self.stops.unentered(order, market, at).any(is_missing);
             require!(
                 !is_passed,
                 CancelIsFinal,
@@ -245,7 +246,11 @@ impl Replay {
             if passed == id {
                 return Ok(next);
             }
-            let is_live = |order: &Order| order.open && !self.may_be_dead(order);
+            let is_live = |order: &Order| {
+                order.open
+                    && order.parts[0].filled < order.parts[0].limit.lots
+                    && !self.may_be_dead(order)
+            };
             let has_ended = !self.orders.get(&passed).is_some_and(is_live);
             require!(has_ended, Priority, "{id} is entered ahead of {passed}");
         }

@@ -630,13 +630,28 @@ impl Replay {
         true
     }
 
+    /// The market and the size that its fills leave an order, if a reduction below that waits (D18).
+    fn interim_reduction(
+        &self,
+        &Reduced { order, owner, .. }: &Reduced,
+    ) -> Option<(MarketId, Lots)> {
+        let offer = self.orders.get(&order).filter(|_| self.rules.has(Rule::OneLine))?;
+        let held = offer.size() - offer.parts[0].unreserved();
+        let is_asked = |id| self.actions.reduces_to(id, &owner).is_some_and(|size| size <= held);
+        self.actions.takers_back(order).any(is_asked).then_some((offer.parts[0].limit.market, held))
+    }
+
     /// O17.
     pub(super) fn reduced(&mut self, said: &Reduced) -> Check {
         let Reduced { id, owner, .. } = *said;
         let has_one_book = self.has_one_book();
-        let (signed, offer) = (self.actions.run(id, &owner, self.time)?, said.order);
-        let reduction =
-            signed.action.reduction().filter(|_| self.actions.takes_back(&signed, offer));
+        let offer = said.order;
+        let reduction = if said.is_interim() {
+            self.interim_reduction(said)
+        } else {
+            let signed = self.actions.run(id, &owner, self.time)?;
+            signed.action.reduction().filter(|_| self.actions.takes_back(&signed, offer))
+        };
         let (market, asked) =
             reduction.ok_or_else(|| fault!(Signed, "{id} is no reduction of {offer}"))?;
         let may_claim = self.rules.has(Rule::ReducedClaims);

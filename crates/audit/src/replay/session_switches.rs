@@ -12,7 +12,7 @@ struct Switch {
     /// The highest sequence number that has set it, and the same when it was last due.
     through: Option<u64>,
     lapsed_through: Option<u64>,
-    /// When a setting last changed it.
+    /// When a setting last moved its time.
     set_at: Millis,
     /// That time and `due`, when it first lapsed.
     first_lapse: Option<(Millis, Millis)>,
@@ -47,9 +47,8 @@ impl Replay {
         at: Millis,
     ) {
         let old = self.session_switch(owner, by.session).unwrap_or_default();
-        let is_news = old.due < at || old.through < Some(by.sequence);
         let switch = Switch {
-            set_at: if is_news { self.time } else { old.set_at },
+            set_at: if old.due < at { self.time } else { old.set_at },
             first_lapse: old.first_lapse(self.time),
             due: old.due.max(at),
             set_by: delegate.map(|key| (key, self.at.height)),

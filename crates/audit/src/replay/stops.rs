@@ -8,8 +8,8 @@ use crate::{
 };
 use harbourline_types::limits::MAX_FINISHED;
 use harbourline_types::{
-    Account, Action, ActionId, FillId, Finished, Form, KeyMark, MarketId, Millis, PublicKey, Rules,
-    Stamp,
+    Account, Action, ActionId, FillId, Finished, Form, KeyMark, MarketId, Millis, PublicKey,
+    RecordRef, Rules, Stamp,
 };
 
 /// After so many later stops of its market, a ledger may know only a stop's height and not its session.
@@ -42,7 +42,7 @@ struct Stop {
     signer: Option<KeyMark>,
     /// The number of the last order that was escrowed before it.
     through: u64,
-    height: u64,
+    at: RecordRef,
     /// The height that it cites, under rules by which it spares later orders that came first.
     seen: Option<u64>,
     earlier: Box<[ActionId]>,
@@ -116,9 +116,16 @@ impl Stops {
         has_any
     }
 
-    /// For each stop of `order` that its book has not been given, the count of orders before it.
-    pub fn unentered(&self, order: &Order, market: MarketId) -> impl Iterator<Item = u64> {
-        let is_missing = move |stop: &&Stop| stop.covers(order) && !stop.entered.contains(&market);
+    /// For each stop of `order` from `before` that its book has not been given, the count of orders before it.
+    pub fn unentered(
+        &self,
+        order: &Order,
+        market: MarketId,
+        before: RecordRef,
+    ) -> impl Iterator<Item = u64> {
+        let is_missing = move |stop: &&Stop| {
+            stop.at < before && stop.covers(order) && !stop.entered.contains(&market)
+        };
         self.of(order).filter(is_missing).map(|stop| stop.through)
     }
 
@@ -130,7 +137,7 @@ impl Stops {
         listed: &[Finished],
     ) -> Check {
         let is_it =
-            |stop: &Stop| stop.stamp.is_none() && (stop.height, stop.market) == (height, market);
+            |stop: &Stop| stop.stamp.is_none() && (stop.at.height, stop.market) == (height, market);
         self.finish(owner, is_it, listed)
     }
 
@@ -198,13 +205,13 @@ impl Replay {
         earlier.filter(|stop| stop.is_for(order)).any(|stop| match stop.stamp {
             Some(own) if own.session == signed.session => {
                 let is_known = stop.successors < SESSIONS
-                    || self.rules.has(Rule::CitedHeights) && seen < stop.height;
+                    || self.rules.has(Rule::CitedHeights) && seen < stop.at.height;
                 let is_revoked = |key| self.actions.keys.rights(order.owner, key).is_none();
-                let is_void = seen >= stop.height && stop.delegate.is_some_and(is_revoked);
+                let is_void = seen >= stop.at.height && stop.delegate.is_some_and(is_revoked);
                 is_kept(stop) && is_known && precedes(signed, own) && !is_void
             }
             _ if !self.rules.has(Rule::CitedHeights) => signed.time < stop.time,
-            _ => (is_kept(stop) || form == Form::Fifth) && seen < stop.height,
+            _ => (is_kept(stop) || form == Form::Fifth) && seen < stop.at.height,
         })
     }
 
@@ -247,7 +254,7 @@ impl Replay {
             delegate,
             signer: (self.rules >= Rules(8)).then(|| KeyMark::of_signer(&owner, delegate)),
             through,
-            height,
+            at: self.at,
             seen,
             earlier,
             successors: 0,

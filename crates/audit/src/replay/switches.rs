@@ -139,6 +139,12 @@ impl Replay {
             let by_date = date.filter(|_| has_dates).unwrap_or(self.time).saturating_add(after_ms?);
             Some(by_date.max(before).clamp(self.time, self.time.checked_add(after_ms?)?))
         });
+        // Its time may have stayed as it was.
+        if is_unknown {
+            switch.set_at = 0;
+        } else if due.is_none_or(|due| due > before[1] || due_by < Some(before[0])) {
+            switch.set_at = self.time;
+        }
         (switch.due, switch.due_by) = (due, due_by.unwrap_or(0));
         if self.rules >= ENDINGS {
             let wait = self.genesis.cancel_wait_in(self.group);
@@ -148,7 +154,7 @@ impl Replay {
         }
         // The first rules fired switches with no record.
         switch.is_armed = self.rules.has(Rule::Stops);
-        (switch.stopped_again, switch.heeded, switch.set_at) = (None, 0, self.time);
+        (switch.stopped_again, switch.heeded) = (None, 0);
         switch.spell = self.accounts.spell(&owner);
         Ok(())
     }

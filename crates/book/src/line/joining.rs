@@ -104,6 +104,7 @@ impl Book {
         let line = &mut self.state.line;
         if let Entry::Stop(stop) = &waiter.entry {
             line.stops.insert((side, stop.owner), (number, stop.scope));
+            line.veto_covered(&waiter);
         }
         // A switch's stop may wait less than the ends before it.
         let last = match waiter.entry.due().is_some() && wait.until > 0 {

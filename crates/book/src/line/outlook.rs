@@ -108,7 +108,7 @@ impl Book {
         let best_tied = self.best_tied(side).filter(|best| *best <= limit);
         // Its first offer says all, if it is sure to wait or sure not to.
         let is_sure = is_blurred
-            || is_plain && is_clear && best_tied.is_none() && !self.state.line.has_warnings(side);
+            || is_plain && is_clear && best_tied.is_none() && !self.state.line.has_warnings();
         let size = if is_sure { order.picked + 1 } else { order.size };
         let plan = self.plan_past_dead(&Order { size, ..*order }, &[]);
         // It would go further if a sweep picked its owner's offer, so it marks that too.

@@ -135,6 +135,10 @@ impl Shadow {
         Some(place(offer)) <= self.half(offer.side).takes
     }
 
+    pub fn has_owner(&self, side: Side, owner: &Account) -> bool {
+        self.half(side).owners.contains_key(owner)
+    }
+
     pub fn names(&self, offer: &Order) -> bool {
         self.half(offer.side).names.contains_key(&offer.id)
     }

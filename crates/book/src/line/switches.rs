@@ -2,7 +2,8 @@
 //!
 //! The stop of an ask's switch is here before any such bid, and only has to join the line ahead of it. That of a
 //! bid's switch is a hop away. So its sender warns of it, a later sale that meets those bids waits, and the stop then
-//! goes ahead of that sale.
+//! goes ahead of that sale. One of those bids that would take a later ask waits likewise. Either stop vetoes the orders
+//! that it finds waiting.
 
 use super::outlook::Outlook;
 use super::{Arrival, Line, Waiter};
@@ -29,26 +30,31 @@ impl Line {
         next.entry.buyers_date().is_some_and(|date| self.early.hasten(date.min(next.came_at)))
     }
 
-    /// Whether an order that takes from this side must be planned in full.
-    pub(super) fn has_warnings(&self, side: Side) -> bool {
-        side == Side::Buy && !self.warnings.is_empty()
+    /// Whether an order must be planned in full.
+    pub(super) fn has_warnings(&self) -> bool {
+        !self.warnings.is_empty()
     }
 
-    /// Has an end join whose wait is over. A switch's stop goes ahead of the sales that it was due for. The bids that it
-    /// covers and passes could then rest behind it, so they are refused.
+    /// A switch's stop vetoes the orders that it covers and finds in the line, since later offers may come to rest.
+    pub(super) fn veto_covered(&mut self, end: &Waiter) {
+        let (Entry::Stop(stop), side) = (&end.entry, end.ticket.side) else { return };
+        if end.entry.due().is_none() || !self.shadow.has_owner(side, &stop.owner) {
+            return;
+        }
+        for new in self.seen.iter().filter_map(|it| it.entry.placing()) {
+            if (new.limit.side, new.party.owner) == (side, stop.owner)
+                && stop.scope.covers(new.serial)
+            {
+                self.vetoes.entry((side, new.party.order)).or_insert(Reason::Stopped);
+            }
+        }
+    }
+
+    /// Has an end join whose wait is over. A switch's stop goes ahead of the sales that it was due for.
     pub(super) fn join_at_once(&mut self, end: Waiter) {
         let due = end.entry.due().filter(|_| end.ticket.side == Side::Buy);
         let late = due.and_then(|due| self.seen.iter().position(|it| it.entry.is_sale_from(due)));
-        let (Some(place), Entry::Stop(stop)) = (late, &end.entry) else {
-            return self.unseen.push_back(end);
-        };
-        for new in self.seen.range(place..).filter_map(|it| it.entry.placing()) {
-            if (new.limit.side, new.party.owner) == (Side::Buy, stop.owner)
-                && stop.scope.covers(new.serial)
-            {
-                self.vetoes.entry((Side::Buy, new.party.order)).or_insert(Reason::Stopped);
-            }
-        }
+        let Some(place) = late else { return self.unseen.push_back(end) };
         self.seen.insert(place, end);
         self.note_change();
     }
@@ -71,13 +77,19 @@ impl Book {
         self.emit(Event::Done(ticket));
     }
 
-    /// Until when a sale waits to hear whether the bids that it meets have lapsed.
+    /// Until when an order waits to hear whether the bids that would trade have lapsed.
     pub(super) fn warned_until(&self, waiter: &Waiter, outlook: &Outlook) -> Option<Millis> {
-        let line = Some(&self.state.line).filter(|line| !line.warnings.is_empty())?;
-        let met = outlook.marks.iter().map(|(slot, _)| &self.orders[*slot]);
-        let warnings = met
-            .filter(|it| it.side == Side::Buy && it.unpicked() > 0)
-            .filter_map(|bid| line.warnings.get(&bid.owner));
-        warnings.filter(|it| waiter.entry.is_sale_from(it.due)).map(|it| it.until).max()
+        let line = Some(&self.state.line).filter(|line| line.has_warnings())?;
+        let (new, marks) = (waiter.entry.placing()?, outlook.marks.iter());
+        let met = marks.map(|(slot, _)| &self.orders[*slot]);
+        let mut met = met.filter(|it| it.side != new.limit.side && it.unpicked() > 0);
+        if new.limit.side == Side::Sell {
+            let warnings = met.filter_map(|bid| line.warnings.get(&bid.owner));
+            return warnings.filter(|it| it.due <= new.date).map(|it| it.until).max();
+        }
+        // Its sender could not refuse a claim's grant. But one that is silent for so long has put the book down (F6).
+        let own =
+            line.warnings.get(&new.party.owner).filter(|it| met.any(|ask| it.due <= ask.since))?;
+        Some(own.until.saturating_add(waiter.came_at.saturating_sub(own.due)))
     }
 }

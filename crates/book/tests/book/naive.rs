@@ -66,7 +66,7 @@ pub struct Naive {
     pub fence: u64,
     pub heard: u64,
     pub vetoed: Vec<ActionId>,
-    /// The bids that a switch's stop may have passed.
+    /// The orders that a switch's stop has found waiting.
     passed: Vec<ActionId>,
     /// For each owner of bids, when its switch is due and when sales cease to wait for that.
     warnings: BTreeMap<Account, (Millis, Millis)>,
@@ -453,10 +453,10 @@ impl Naive {
             }
         }
         self.place_ends();
-        if let (Entry::Stop(stop), Some(_), Side::Buy) = (&entry, entry.due(), ticket.side) {
-            let bids = self.waiters.iter().filter(|it| it.ticket.side == Side::Buy);
+        if let (Entry::Stop(stop), Some(_)) = (&entry, entry.due()) {
+            let side = self.waiters.iter().filter(|it| it.ticket.side == ticket.side);
             let own =
-                bids.filter_map(|it| it.entry.placing()).filter(|it| it.party.owner == stop.owner);
+                side.filter_map(|it| it.entry.placing()).filter(|it| it.party.owner == stop.owner);
             self.passed
                 .extend(own.filter(|it| stop.scope.covers(it.serial)).map(|it| it.party.order));
         }
@@ -544,11 +544,18 @@ impl Naive {
     }
 
     fn is_warned(&self, taker: &Waiter, offer: &Offer) -> bool {
-        let warning = self
-            .warnings
-            .get(&offer.order.party.owner)
-            .filter(|_| offer.order.limit.side == Side::Buy);
-        warning.is_some_and(|(due, until)| taker.entry.is_sale_from(*due) && self.now < *until)
+        let Some(new) = taker.entry.placing().filter(|it| it.limit.side != offer.order.limit.side)
+        else {
+            return false;
+        };
+        let (bid, date, came_at) = match new.limit.side {
+            Side::Sell => (&offer.order, new.date, 0),
+            Side::Buy => (new, offer.since, taker.came_at),
+        };
+        let warning = self.warnings.get(&bid.party.owner);
+        warning.is_some_and(|&(due, until)| {
+            due <= date && self.now < until + came_at.saturating_sub(due)
+        })
     }
 
     fn release(&mut self, waiter: Waiter) {

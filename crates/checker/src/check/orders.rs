@@ -60,14 +60,20 @@ fn reductions_were_asked(view: &View, offer: &Act) -> bool {
         let Record::Reduced { id, order, counted, released, .. } = found.record else {
             return true;
         };
-        let by_owner = view.acts.get(&id).filter(|it| it.request.owner == offer.request.owner);
+        // One with no admit-by time frees what no fill holds, while its reduction waits for those (D18).
+        let is_interim = id.admit_by == 0;
+        let by = match is_interim {
+            true => view.acts.iter().find(|(its, _)| its.tag == id.tag).map(|(_, act)| act),
+            false => view.acts.get(&id),
+        };
+        let by_owner = by.filter(|it| it.request.owner == offer.request.owner);
         let Some(&Action::Reduce { order: named, lots: size, .. }) = by_owner.map(|it| it.action)
         else {
             return false;
         };
         let cut = lots.saturating_sub(size.saturating_sub(counted));
-        lots -= cut;
-        named == order && released == cut
+        lots = lots.saturating_sub(released);
+        named == order && (released == cut || is_interim && released < cut)
     })
 }
 

@@ -32,11 +32,11 @@ fn firings<'a>(view: &'a View, owner: Key, group: u16) -> Vec<Firing<'a>> {
         let due = at.or(after_ms.map(|ms| set.time + ms)).unwrap_or(u64::MAX);
         Some(Firing { id, setting, set, due, session })
     }));
-    let resets = Vec::from_iter(settings.iter().map(|it| (it.session, it.set)));
+    let resets = Vec::from_iter(settings.iter().map(|it| (it.session, it.set, it.due)));
     let stood = |it: &Firing| {
-        !resets
-            .iter()
-            .any(|(session, set)| *session == it.session && set.at > it.set.at && set.time < it.due)
+        !resets.iter().any(|&(session, set, due)| {
+            session == it.session && set.at > it.set.at && set.time < it.due && due != it.due
+        })
     };
     settings.into_iter().filter(stood).collect()
 }
@@ -75,7 +75,7 @@ pub fn has_cause(
 
 /// A keeper vetoes its own asks, and any edit in a closed market. For a bid it otherwise needs the sender's word.
 pub fn have_causes(view: &View, tally: &mut Tally) {
-    // The bids for which a veto has come, and those that a switch's stop may have passed.
+    // The bids for which a veto has come, and the orders that a switch's stop has found waiting.
     let (mut told, mut passed) = (HashMap::new(), HashSet::new());
     follow(view, |book, happening| {
         let Happening::Moves(made) = *happening else { return };
@@ -86,10 +86,10 @@ pub fn have_causes(view: &View, tally: &mut Tally) {
             Move::Entered(
                 ticket,
                 Entry::Stop { owner, scope: scope @ Scope::Switch { .. }, .. },
-            ) if ticket.side == Side::Buy => {
+            ) => {
                 let waiting = book.waiters.values().filter_map(|it| it.entry.placing());
                 let own =
-                    waiting.filter(|it| (it.limit.side, it.party.owner) == (Side::Buy, owner));
+                    waiting.filter(|it| (it.limit.side, it.party.owner) == (ticket.side, owner));
                 passed.extend(own.filter(|it| scope.covers(it.serial)).map(|it| it.party.order));
             }
             Move::Vetoed(ticket, reason) => {

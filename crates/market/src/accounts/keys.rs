@@ -180,9 +180,9 @@ impl Accounts {
         if !self.settings_mut(account).order_switch(signed.seen, new) {
             return Err(Reason::Superseded);
         }
-        self.disarm_switch(account);
+        let unmoved = self.disarm_switch(account).filter(|old| Some(old.due) == due);
         let settings = self.settings_mut(account);
-        (settings.switch, settings.switch_set_at) = (due, cx.now);
+        (settings.switch, settings.switch_set_at) = (due, unmoved.map_or(cx.now, |it| it.set_at));
         self.switches.extend(due.map(|due| (due, account)));
         Ok(())
     }
@@ -204,6 +204,17 @@ impl Accounts {
                 .map(move |it| (account, Timing { set_at: it.set_at, due: it.due }))
         });
         own.chain(sessions)
+    }
+
+    /// The same, of one owner.
+    pub fn switches_of(&self, owner: &Account, time: Millis) -> impl Iterator<Item = Timing> {
+        let mut firsts = [self.next_switch(), self.next_session_switch()].into_iter().flatten();
+        let settings = firsts.any(|due| due <= time).then(|| self.settings_of(owner)).flatten();
+        let own =
+            settings.and_then(|it| Some(Timing { set_at: it.switch_set_at, due: it.switch? }));
+        let sessions = settings.into_iter().flat_map(|it| &it.session_switches);
+        let sessions = sessions.map(|it| Timing { set_at: it.set_at, due: it.due });
+        own.into_iter().chain(sessions).filter(move |it| it.due <= time)
     }
 
     /// It leaves out the sessions of an account that has one which is due by then.

@@ -36,6 +36,9 @@ impl Exchange {
         if is_reserve && rights == Some(Rights::none()) {
             self.close_reserve(party, out);
             return Ok(());
+        } else if self.is_suspended(&party.owner, Some(*key)) {
+            // That revocation has acted already, so nothing may overtake it (D12).
+            return Err(Reason::InDoubt);
         }
         self.accounts.check_trading_key(party, key)?;
         self.accounts.check_usable(Some(key))?;

@@ -7,6 +7,7 @@ use crate::actions::Verdict;
 use crate::bounds::{CLOSES_PER_COMMIT, MAX_QUEUED_ORDERS};
 use crate::context::Context;
 use crate::exchange::Exchange;
+use crate::sender::Unsent;
 use harbourline_book::Wait;
 use harbourline_types::book::{Ending, Entries, Entry, Move, Placing, Reply, Ruling, Ticket};
 use harbourline_types::{ActionId, GroupId, Limit, MarketId, Output, Reason, Side};
@@ -35,10 +36,11 @@ impl Context {
 impl Partner {
     /// Puts its books down if no fill can open, and says why they are down. They stay so until the sender
     /// has answered, but not for a lapsed lease, which is no sign that they have missed anything.
-    fn why_down(&mut self, cx: &Context, sender: GroupId, has_own_asks: Verdict) -> Option<Reason> {
+    fn why_down(&mut self, cx: &Context, sender: GroupId, unsent: &Unsent) -> Option<Reason> {
         let reach = cx.engine.admits(sender, cx.now).err();
         let lasting = reach.filter(|_| !cx.engine.only_doubts(sender, cx.now));
-        if let Some(reason) = lasting.or(has_own_asks.err()) {
+        let lacks_asks = unsent.has_any((Side::Sell, sender)).then_some(Reason::GroupUnreachable);
+        if let Some(reason) = lasting.or(lacks_asks) {
             self.questions.go_down(reason);
         }
         self.questions.why_down().or(reach)
@@ -126,9 +128,9 @@ impl Exchange {
 
     /// After its inputs: the entries whose wait is over, expiry, and markets that have changed.
     pub(crate) fn tend_books(&mut self, out: &mut Output) {
-        let (now, mut due, has_own_asks) = (self.cx.now, Vec::new(), self.check_asks_entered());
+        let (now, mut due) = (self.cx.now, Vec::new());
         for (&sender, partner) in &mut self.keeper.partners {
-            let why_down = partner.why_down(&self.cx, sender, has_own_asks);
+            let why_down = partner.why_down(&self.cx, sender, &self.sender.unsent);
             due.extend(partner.questions.lapse(now).map(|last| (sender, Queued::Lapsed(last))));
             for (&market, kept) in &partner.books {
                 let down = self.cx.check_open(market).err().or(why_down).or(kept.why_failing());
@@ -151,14 +153,10 @@ impl Exchange {
         }
     }
 
-    fn check_asks_entered(&self) -> Verdict {
-        if self.holds_back(self.cx.group) { Err(Reason::GroupUnreachable) } else { Ok(()) }
-    }
-
     /// Tells `book` if its market has gone down or come up, and says whether it had to.
     pub(super) fn update_down(&mut self, book: BookId) -> bool {
-        let (has_own_asks, partner) = (self.check_asks_entered(), self.keeper.partner(book.sender));
-        let why_down = partner.why_down(&self.cx, book.sender, has_own_asks);
+        let partner = self.keeper.partner(book.sender);
+        let why_down = partner.why_down(&self.cx, book.sender, &self.sender.unsent);
         let why_down = why_down.or(partner.kept(book.market).why_failing());
         let down = self.cx.check_open(book.market).err().or(why_down);
         let is_news = std::mem::replace(&mut partner.kept(book.market).down, down) != down;

@@ -65,6 +65,11 @@ impl Exchange {
         for (&order, cancels) in &self.cx.waits.cancels {
             rows.extend(cancels.iter().map(|&cancel| Row::Cancel { order, cancel }));
         }
+        for (order, waiting) in &self.trading.edits.undecided {
+            let row =
+                |&(reduction, size)| Row::Reduction { order: order.id(group), reduction, size };
+            rows.extend(waiting.iter().map(row));
+        }
         for owner in self.purges.owners() {
             let own =
                 self.purges.of(owner).iter().map(|it| self.purges.with_trades(owner, it.clone()));

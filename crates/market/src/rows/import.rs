@@ -138,6 +138,10 @@ impl Exchange {
                 self.cx.waits.cancels.entry(order).or_default().push(cancel);
                 self.put_under_way(&cancel.order, Stage::Cancelling(order));
             }
+            Row::Reduction { order, reduction, size } => {
+                let undecided = self.trading.edits.undecided.entry((&order).into());
+                undecided.or_default().push((reduction, size))
+            }
             Row::Stop(row) => self.import_stop(*row, false),
             Row::ListedStop(row) => self.import_stop(*row, true),
             _ => return None,

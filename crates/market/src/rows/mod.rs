@@ -221,6 +221,12 @@ pub enum Row {
     Made(ActionId, Lots),
     /// From format 7: an offer that is to end, since a sweep of its owner's had passed it and settled (D25).
     Passed(ActionId),
+    /// That [`Row::Cancel`] is a reduction to this size, which waits to see what open fills leave (D11).
+    Reduction {
+        order: ActionId,
+        reduction: Party,
+        size: Lots,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

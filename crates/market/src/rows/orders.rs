@@ -79,7 +79,7 @@ impl Exchange {
         for (receipt, slot) in all {
             let offer = &self.offers[slot];
             if offer.is_closable() {
-                self.sender.unsent.carry(self.cx.market(offer.market).base, receipt, offer.key);
+                self.sender.unsent.carry(self.cx.half(offer.market), receipt, offer.key);
             }
             let fills = arriving.remove(&offer.key);
             if fills.is_some() || offer.is_arriving() {

@@ -25,6 +25,9 @@ impl Exchange {
 
     /// Queues an entry for its keeper, opens its claim if it should have one, and gives its number.
     pub(crate) fn send_entry(&mut self, mut entry: Entry, out: &mut Output) -> u64 {
+        if let Some(new) = entry.placing() {
+            self.warn_ahead_of(new.party.owner, new.limit.market, out);
+        }
         let since = self.cx.engine.running_time(self.cx.now);
         let awaited = Awaited { since, market: entry.market(), effect: Effect::of(&entry) };
         if let Entry::Place { order, claim } = &mut entry {
@@ -64,11 +67,10 @@ impl Exchange {
     /// An answer tells the keeper that its books are true, so it waits for what is unsent. It also waits
     /// for a keeper that is out of reach, whose questions would otherwise pile up answers.
     pub(crate) fn send_entries(&mut self, out: &mut Output) {
-        let can_send =
-            self.sender.unsent.keepers().any(|keeper| self.next_unsent(keeper).is_some());
+        let can_send = self.sender.unsent.halves().any(|half| self.next_unsent(half).is_some());
         let mut next_timer = can_send.then_some(self.cx.now);
         for keeper in self.keepers() {
-            let may_answer = !self.holds_back(keeper);
+            let may_answer = !self.holds_back((Side::Buy, keeper));
             for message in self.sender.link(keeper).take_messages(may_answer) {
                 self.cx.engine.send_entries(keeper, message, out);
             }

@@ -5,10 +5,11 @@
 
 use crate::exchange::Exchange;
 use crate::trading::holds::{Escrow, Role};
-use harbourline_types::book::{Pick, Picks};
+use harbourline_types::book::{Entry, Pick, Picks};
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{
-    FillId, FillKind, GroupId, Leg, Lots, Millis, Open, Output, Reason, Side, TimeInForce, Trade,
+    ActionId, FillId, FillKind, GroupId, Leg, Lots, Millis, Open, Output, Reason, Side,
+    TimeInForce, Trade,
 };
 use std::collections::BTreeSet;
 
@@ -27,6 +28,7 @@ impl Exchange {
         let allowed = self.allowed_trades(keeper, &open, (picks, picked_at));
         if allowed.as_ref().map_or(0, Vec::len) < picks.picks.len() {
             self.note_failed_picks(keeper);
+            self.disown_gone(keeper, picks);
         }
         let trades = match allowed {
             Ok(trades) => trades,
@@ -41,6 +43,21 @@ impl Exchange {
             }
         }
         self.grant_picks(fill, trades, out);
+    }
+
+    /// A bid that has closed here must not stay in its book, or every sale would meet it. Its end is mostly on its way
+    /// already, and a second changes nothing.
+    fn disown_gone(&mut self, keeper: GroupId, picks: &Picks) {
+        let bids = picks.picks.iter().map(|pick| pick.maker).chain([picks.taker]);
+        let is_gone = |bid: &ActionId| {
+            bid.group == self.cx.group
+                && self.offers.slot_of(bid).is_none()
+                && self.trading.edits.get(&bid.into()).is_none()
+        };
+        let gone = bids.take(MAX_TRADES + 1).filter(is_gone);
+        for order in Vec::from_iter(gone.filter(|_| self.is_kept_by(picks.market, keeper))) {
+            self.sender.link(keeper).push(Entry::End { market: picks.market, order }, None);
+        }
     }
 
     /// At least one trade, and all or none for a fok on either side.

@@ -20,8 +20,7 @@ use harbourline_types::{
 use link::Link;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-pub use unsent::KEPT_BACK;
-use unsent::Unsent;
+pub use unsent::{KEPT_BACK, Unsent};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sender {
@@ -46,7 +45,7 @@ impl Sender {
 
     /// Whether an offer or a reduction has been answered that `keeper` may have yet to run.
     fn is_ahead_of(&self, keeper: GroupId) -> bool {
-        self.unsent.has_any(keeper)
+        self.unsent.has_any((Side::Buy, keeper))
             || self.links.get(&keeper).is_some_and(|link| link.last_unruled.is_some())
     }
 

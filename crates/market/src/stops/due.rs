@@ -8,11 +8,11 @@ use crate::context::Context;
 use crate::exchange::Exchange;
 use harbourline_book::MOST_WARNINGS;
 use harbourline_types::book::Entry;
-use harbourline_types::{ActionId, MarketId, Millis, Output, Side};
+use harbourline_types::{Account, ActionId, MarketId, Millis, Output, Side};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// When a switch was last set, and for what time.
+/// When a switch's time was last moved, and to what.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Timing {
     pub set_at: Millis,
@@ -52,6 +52,19 @@ impl Exchange {
     pub(crate) fn next_warning(&self) -> Option<Millis> {
         let lead = self.lead_of_warnings();
         self.accounts.first_switch_after(self.cx.now + lead).map(|due| due - lead)
+    }
+
+    /// Comes before an order of `owner` is sent, which its book could otherwise run before it has any warning.
+    pub(crate) fn warn_ahead_of(&mut self, owner: Account, market: MarketId, out: &mut Output) {
+        let soon = self.cx.now + self.lead_of_warnings();
+        let timings = self.accounts.switches_of(&owner, soon);
+        let due = timings.filter_map(|it| it.due_in(&self.cx, market)).min();
+        if let Some((due, account)) = due.and_then(|due| Some((due, self.accounts.find(&owner)?)))
+            && self.purges.warned.len() < MOST_WARNINGS
+            && self.purges.warned.insert((account, market), due) != Some(due)
+        {
+            self.submit(Entry::Warning { market, owner, due: Some(due) }, out);
+        }
     }
 
     /// Tells the keepers that are in reach what has changed. It comes behind the stops of the switches that have fired.

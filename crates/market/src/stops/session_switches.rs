@@ -34,18 +34,14 @@ impl Exchange {
         self.accounts.post_bond(&self.cx, party, bond, out);
         let account = self.accounts.enter(&party.owner);
         // A setting never brings a switch forward, so settings give the same in any order.
-        let old =
-            self.accounts.session_switch(&party.owner, through).map(|it| (it.through, it.due));
-        let (through, due) =
-            old.map_or((through, due), |it| (through.or_later(it.0), due.max(it.1)));
-        if old != Some((through, due)) {
-            self.accounts.set_session_switch(
-                account,
-                SessionSwitch { signer, through, due, set_at: self.cx.now },
-            );
-        }
+        let (old, set_at) = (self.accounts.session_switch(&party.owner, through), self.cx.now);
+        let (through, is_new) =
+            (old.map_or(through, |it| through.or_later(it.through)), old.is_none());
+        let (due, set_at) =
+            old.filter(|it| due <= it.due).map_or((due, set_at), |it| (it.due, it.set_at));
+        self.accounts.set_session_switch(account, SessionSwitch { signer, through, due, set_at });
         self.acknowledge(party, 0, out);
-        if old.is_none() {
+        if is_new {
             self.accounts.note(party, Action::CancelSessionAt { at: due }, false, out);
         }
         Ok(())

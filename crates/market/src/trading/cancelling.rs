@@ -98,13 +98,16 @@ impl Exchange {
 
     /// Has a cancel wait for an end of `order` that is already under way.
     pub(crate) fn watch_end(&mut self, party: Party, order: &ActionId) -> Verdict {
-        let cancels = self.cx.waits.cancels.entry(*order).or_default();
-        if cancels.len() >= MAX_WAITING {
+        if self.cx.waits.cancels.get(order).is_some_and(|all| all.len() >= MAX_WAITING) {
             return Err(Reason::Overloaded);
         }
-        cancels.push(party);
-        self.actions.go_on(&party.order, Stage::Cancelling(*order));
+        self.await_end(party, order);
         Ok(())
+    }
+
+    pub(super) fn await_end(&mut self, party: Party, order: &ActionId) {
+        self.cx.waits.cancels.entry(*order).or_default().push(party);
+        self.actions.go_on(&party.order, Stage::Cancelling(*order));
     }
 
     pub(super) fn stop_watching(&mut self, party: Party, order: &ActionId) {

@@ -138,7 +138,7 @@ impl Exchange {
         self.feeds.tape.offer_ended(offer.key.id(self.cx.group), &offer);
         if !offer.flags.never_rests() {
             self.feeds.list_gone(&self.cx, &offer);
-            self.sender.unsent.forget(self.cx.market(offer.market).base, offer.receipt);
+            self.sender.unsent.forget(self.cx.half(offer.market), offer.receipt);
             self.accounts.unlock(offer.owner, offer.activity().bond);
             self.accounts.count_offer(offer.owner, -1);
         }

@@ -133,7 +133,7 @@ impl Exchange {
     pub(crate) fn reduce_on_arrival(&mut self, offer: Party, market: MarketId, out: &mut Output) {
         for (party, it) in self.take_early(offer) {
             match it.market == market {
-                true => self.finish_reduction(party, (&offer.order, it.lots), out),
+                true => self.finish_reduction(party, (&offer.order, it.lots), false, out),
                 false => self.refuse(party, Reason::WrongMarket, out),
             }
         }

@@ -88,11 +88,11 @@ impl Exchange {
         if !rests {
             self.cx.can_claim(limit)?;
         }
-        let keeper = self.cx.market(limit.market).base;
-        if self.holds_back(keeper) {
-            return self.check_unsent(keeper, rests);
+        let half = self.cx.half(limit.market);
+        if self.holds_back(half) {
+            return self.check_unsent(half, rests);
         } else if !rests || self.seems_to_take(limit) {
-            self.cx.check_pace(&[self.cx.half(limit.market).1])?;
+            self.cx.check_pace(&[half.1])?;
         }
         self.book_has_room(limit)
     }

@@ -4,7 +4,7 @@
 use crate::actions::{Stage, Verdict};
 use crate::bounds::MAX_WAITING;
 use crate::exchange::Exchange;
-use crate::offers::{Activity, Slot};
+use crate::offers::{Activity, Offer, Slot};
 use crate::tables::Key;
 use crate::trading::early::EarlyReduction;
 use crate::trading::errands::Purpose;
@@ -61,7 +61,8 @@ impl Exchange {
     ) -> Verdict {
         let (named, id) = (self.named_by(&party.owner, order)?, Key::from(&party.order));
         let edits = &mut self.trading.edits;
-        let earlier = edits.reductions_of(order.into(), Height::MAX);
+        let earlier = edits.reductions_of(order.into(), Height::MAX)
+            + edits.undecided.get(&order.into()).map_or(0, Vec::len);
         if named.limit.market != market {
             return Err(Reason::WrongMarket);
         } else if earlier >= MAX_WAITING || earlier > 0 && edits.has_share(named.owner) {
@@ -74,8 +75,7 @@ impl Exchange {
         Ok(())
     }
 
-    /// Answers a reduction that its book has done. It acts as a cancel if that has ended the order, or
-    /// if fills hold too much of it here. The book knows nothing of a fill in doubt, so it is told.
+    /// Answers a reduction that its book has done. It acts as a cancel if that has ended the order.
     pub(super) fn answer_reduction(
         &mut self,
         party: Party,
@@ -83,50 +83,42 @@ impl Exchange {
         has_ended: bool,
         out: &mut Output,
     ) {
-        let open = |ledger: &Exchange| {
-            let offer = &ledger.offers[ledger.offers.slot_of(order)?];
-            // A row whose last lot has just settled is still there until it is next reviewed.
-            (offer.is_closable() && offer.remaining() > 0).then_some(offer.market)
-        };
-        let Some(market) = open(self) else {
-            return self.refuse(party, Reason::NothingToReplace, out);
-        };
-        if has_ended {
-            return self.finish_cancel(party, order, out);
-        }
-        self.finish_reduction(party, (order, size), out);
-        if open(self).is_none() {
-            self.submit(Entry::End { market, order: *order }, out);
+        // A row whose last lot has just settled is still there until it is next reviewed.
+        let is_open = |offer: &Offer| offer.is_closable() && offer.remaining() > 0;
+        if !self.offers.slot_of(order).is_some_and(|slot| is_open(&self.offers[slot])) {
+            self.refuse(party, Reason::NothingToReplace, out)
+        } else if has_ended {
+            self.finish_cancel(party, order, out)
+        } else {
+            self.finish_reduction(party, (order, size), false, out)
         }
     }
 
-    /// Goes on with a reduction whose turn has come.
+    /// Goes on with a reduction whose turn has come. It closes the order only if that has settled as much. Its book has
+    /// the same size, and so drops it too.
     pub(super) fn finish_reduction(
         &mut self,
         party: Party,
         (order, size): (&ActionId, Lots),
+        has_waited: bool,
         out: &mut Output,
     ) {
         let slot = self.offers.slot_of(order).filter(|slot| self.is_live(&self.offers[*slot]));
         let Some(slot) = slot else { return self.refuse(party, Reason::NothingToReplace, out) };
         let (offer, activity) = (&self.offers[slot], self.offers[slot].activity());
         let lots = size.saturating_sub(activity.counted).min(offer.lots);
-        if lots > activity.filled + activity.reserved || lots == offer.lots {
-            return self.shrink(party, slot, lots, out);
+        if lots > activity.filled + activity.reserved || lots == offer.lots && !has_waited {
+            self.actions.resume(&party.order);
+            let reduced = self.shrink(party, slot, lots);
+            self.actions.answer(&party.order, reduced, 0, out);
+        } else if lots <= activity.filled {
+            self.finish_cancel(party, order, out);
+        } else {
+            // What fills hold may come back, and must then neither rest above that size nor cost the offer.
+            self.actions.resume(&party.order);
+            self.await_end(party, order);
+            self.trading.edits.undecided.entry(order.into()).or_default().push((party, size));
         }
-        // What fills hold may come back, and must then neither rest above that size nor cost the offer.
-        // But a group that is cut off must release its escrow (D18).
-        let can_wait =
-            !self.upgrade.is_closing() && self.reaches(self.cx.market(offer.market).base);
-        let is_undecided = lots > activity.filled && can_wait;
-        if !is_undecided
-            || self.cx.waits.cancels.get(order).is_some_and(|all| all.len() >= MAX_WAITING)
-        {
-            return self.finish_cancel(party, order, out);
-        }
-        self.actions.resume(&party.order);
-        self.watch_end(party, order).expect("it has room");
-        self.trading.edits.undecided.entry(order.into()).or_default().push((party, size));
     }
 
     /// Goes on with the reductions that have waited for the fills of `order`.
@@ -136,19 +128,31 @@ impl Exchange {
             // Otherwise it is answered as a cancel is, when the order has ended.
             if self.offers.find(&order).is_some_and(|slot| self.is_live(&self.offers[slot])) {
                 self.stop_watching(party, &id);
-                self.finish_reduction(party, (&id, size), out);
+                self.finish_reduction(party, (&id, size), true, out);
             }
         }
     }
 
-    fn shrink(
-        &mut self,
-        Party { order: id, owner }: Party,
-        slot: Slot,
-        lots: Lots,
-        out: &mut Output,
-    ) {
-        self.actions.resume(&id);
+    /// A fill may stay in doubt for as long as its other group is away. So all that none holds is freed meanwhile (D18).
+    pub(crate) fn free_undecided(&mut self, out: &mut Output) {
+        let is_owed = |(order, waiting): (&Key, &Vec<(Party, Lots)>)| {
+            let slot = self.offers.find(order)?;
+            let offer = &self.offers[slot];
+            let is_owed = offer.unreserved() > 0
+                && self.is_live(offer)
+                && !self.reaches(self.cx.half(offer.market).1);
+            is_owed.then_some((slot, offer.lots - offer.unreserved(), waiting[0].0))
+        };
+        for (slot, lots, by) in
+            Vec::from_iter(self.trading.edits.undecided.iter().filter_map(is_owed))
+        {
+            let interim = Party { order: ActionId { admit_by: 0, ..by.order }, ..by };
+            out.push(self.shrink(interim, slot, lots));
+        }
+        self.follow_through(out);
+    }
+
+    fn shrink(&mut self, Party { order: id, owner }: Party, slot: Slot, lots: Lots) -> Record {
         let before = self.escrow_above_reserved(slot);
         let released = self.offers.update(slot, |it| std::mem::replace(&mut it.lots, lots)) - lots;
         let (offer, order) = (&self.offers[slot], self.party(slot).order);
@@ -160,6 +164,6 @@ impl Exchange {
             self.trading.edits.pass_on(&edit, freed);
         }
         let reduced = Reduced { id, owner, order, size: counted + lots, counted, filled, released };
-        self.actions.answer(&id, Record::Reduced(reduced.into()), 0, out);
+        Record::Reduced(reduced.into())
     }
 }

@@ -178,7 +178,7 @@ impl Exchange {
         let size =
             early.filter(|cut| cut.market == market).fold(lots, |size, cut| size.min(cut.lots));
         let least = if order.tif == TimeInForce::Ioc { lots } else { 1 };
-        let is_held_back = self.holds_back(self.cx.market(market).base);
+        let is_held_back = self.holds_back(self.cx.half(market));
         if size < least || is_held_back {
             return None;
         }

@@ -161,6 +161,11 @@ impl Exchange {
         };
         let ruling = match (reason, action) {
             (Reason::InDoubt, Action::RevokeKey { .. }) => Ruling::Wait,
+            (Reason::InDoubt, _)
+                if self.is_suspended(&party.owner, action.changed_key().copied()) =>
+            {
+                Ruling::Wait
+            }
             (Reason::InDoubt, _) if ticket == Ticket::MAX && self.is_crowded_out(&party.owner) => {
                 Ruling::Refuse(Reason::InDoubt)
             }

@@ -453,3 +453,27 @@ fn a_reduction_between_two_edits_that_lose_their_turns_runs_between_them() {
     s.act(1, QUOTE, edit(bid, buy(105, 1)));
     s.finish();
 }
+
+#[test]
+fn a_bid_that_is_reduced_below_two_fills_that_fail_in_a_cut_stays_true_in_its_book() {
+    let mut s = Script::new(5, 3);
+    s.conditions.repeats = 0.0;
+    let bid = s.rest(0, buy(100, 10));
+    // The keeper does the reduction behind two sales, and hears neither grant.
+    s.act(0, QUOTE, Action::Reduce { order: bid, market: MarketId(0), lots: 3 });
+    s.run_for(1);
+    for _ in 0..2 {
+        s.place(1, sell(100, 4), Ioc);
+        s.run_for(1);
+    }
+    s.run_for(7);
+    s.apart.insert((BASE, QUOTE));
+    s.run_for(12_000);
+    s.apart.clear();
+    s.run_for(3_000);
+    s.rest(0, buy(99, 10));
+    let sale = s.place(2, sell(99, 10), Ioc);
+    assert_eq!(s.outcome(sale), Ok(10));
+    s.finish();
+    assert_eq!(s.settled(BASE)[0].lots, 3);
+}

@@ -120,7 +120,7 @@ pub struct Line {
     stops: BTreeSet<((Side, Account), u64)>,
     /// The stops of asks' switches that have no place yet, by the times that they carry.
     switches: BTreeSet<(Millis, u64)>,
-    /// The orders that wait, each with the reasons for which its sender has vetoed it.
+    /// The orders that wait, each with the reasons for which its sender or a switch's stop has vetoed it.
     vetoes: Map<ActionId, Vec<Reason>>,
     /// When the switches of these owners' bids are due.
     warnings: Map<Account, Millis>,
@@ -153,7 +153,7 @@ impl Line {
             entry => self.ends.extend(entry.target().map(|order| (order, arrival))),
         }
         self.vetoes.extend(entry.placing().map(|new| (new.party.order, Vec::new())));
-        if let (Entry::Stop(stop), Some(_), Side::Buy) = (&entry, entry.due(), side) {
+        if let (Entry::Stop(stop), Some(_)) = (&entry, entry.due()) {
             let waiting = self.waiters.values().filter(|it| it.owner() == Some((side, stop.owner)));
             for new in waiting
                 .filter_map(|it| it.entry.placing())
@@ -261,11 +261,14 @@ impl Line {
         Ok(())
     }
 
-    /// Whether a sale crosses a bid whose switch may have been due for it.
+    /// Whether an order crosses an offer, and the switch of the bid may have been due for the ask.
     fn is_warned(&self, entry: &Entry, order: &Offer, book: &Matching) -> bool {
-        let mut dues =
-            book.offers.within(order).filter_map(|it| self.warnings.get(&it.order.party.owner));
-        dues.any(|due| entry.is_sale_from(*due))
+        book.offers.within(order).any(|offer| {
+            let bid = if order.side() == Side::Buy { order } else { offer };
+            self.warnings.get(&bid.order.party.owner).is_some_and(|due| {
+                entry.is_sale_from(*due) || offer.side() == Side::Sell && *due <= offer.since
+            })
+        })
     }
 
     /// Only an edit that has lost its turn may be kept from taking, or an order that finds the line full (D12, D24).
@@ -289,15 +292,10 @@ impl Line {
             let (Some(new), is_edit) = (waiter.entry.placing(), waiter.entry.is_end()) else {
                 return false;
             };
-            is_edit && down == Some(reason) && reason.closes_market()
-                || match ticket.side {
-                    Side::Buy => {
-                        self.vetoes.get(&new.party.order).is_some_and(|all| all.contains(&reason))
-                    }
-                    Side::Sell => {
-                        is_edit && matches!(reason, Reason::Stopped | Reason::NotAuthorised)
-                    }
-                }
+            let is_keepers = ticket.side == Side::Sell
+                && matches!(reason, Reason::Stopped | Reason::NotAuthorised);
+            is_edit && (is_keepers || down == Some(reason) && reason.closes_market())
+                || self.vetoes.get(&new.party.order).is_some_and(|all| all.contains(&reason))
         };
         let waiter = waiter.filter(has_cause);
         waiter.ok_or_else(|| fault!(Priority, "{ticket:?} is vetoed for nothing"))?.veto =
@@ -351,6 +349,12 @@ impl Line {
         if let Some(rival) = self.rival((offer, offer.free() - lots), ahead, book) {
             return Err(fault!(Priority, "{entry:?} takes what the earlier {rival:?} waits for"));
         }
+        let stops = taker.owner().into_iter().flat_map(|owner| listed(&self.stops, owner));
+        let has_fired = stops.map(|arrival| &self.waiters[&arrival]).any(|stop| {
+            let covers = || taker.order().is_some_and(|order| stop.covers(&order));
+            stop.entry.due().is_some() && stop.arrival < offer.arrival && covers()
+        });
+        require!(!has_fired, CancelIsFinal, "{entry:?} takes an offer from after its switch");
         let ends = listed(&self.ends, offer.id()).chain(listed(&self.stops, owner));
         let end = ends.map(|arrival| &self.waiters[&arrival]).find(|end| {
             let has_place = end.wait.is_surely_over(taker.came) || end.is_due_for(taker);

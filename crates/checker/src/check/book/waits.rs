@@ -170,13 +170,18 @@ fn keeps_book_down<'a>(book: &Book<'a>, waiter: &Waiter<'a>, other: &Waiter<'a>)
         && reads(book, other).into_iter().any(|want| book.within(want).next().is_some())
 }
 
-/// A sale waits for a fence's time to hear whether a bid's switch has fired (D13).
+/// An order waits for a fence's time to hear whether the switch of a bid that would trade has fired (D13).
 fn is_warned<'a>(book: &Book<'a>, waiter: &Waiter<'a>) -> bool {
-    let bids = waiter.entry.placing().into_iter().flat_map(|it| book.within(Want::of(it)));
-    let mut dues = bids.filter_map(|bid| book.warnings.get(&bid.owner()));
-    dues.any(|due| {
-        waiter.entry.is_sale_from(*due)
-            && book.now.time < due + book.view.genesis.timings.fill_deadline_ms
+    let Some(order) = waiter.entry.placing() else { return false };
+    book.within(Want::of(order)).any(|offer| {
+        let (owner, date, came) = match order.limit.side {
+            Side::Sell => (offer.owner(), order.date, 0),
+            Side::Buy => (order.party.owner, offer.turn().0, waiter.entered.time),
+        };
+        book.warnings.get(&owner).is_some_and(|&due| {
+            due <= date
+                && book.now.time < due.max(came) + book.view.genesis.timings.fill_deadline_ms
+        })
     })
 }
 

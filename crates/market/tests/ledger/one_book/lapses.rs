@@ -307,3 +307,90 @@ fn an_edit_is_placed_before_its_keys_revocation_is_answered_or_never() {
         }
     }
 }
+
+#[test]
+fn a_grant_does_not_overtake_a_revocation_that_has_vetoed_an_edit() {
+    let mut s = far_apart(DELAY);
+    let old = s.place(OWNER, offer(Side::Buy, 5), Gtc);
+    grant(&mut s, QUOTE);
+    let edit = s.request(OWNER, QUOTE, vec![replacing(old, offer(Side::Buy, 4), Gtc)]);
+    s.submit(KEY, &Request { signer: Some(account(KEY)), ..edit });
+    s.run_for(3 * HOP);
+    let revocation = s.act(OWNER, QUOTE, Action::RevokeKey { key: account(KEY) });
+    s.run_for(2 * HOP);
+    let again = s.act(OWNER, QUOTE, Action::grant(account(KEY), Rights::default()));
+    assert_eq!((s.outcome(revocation), s.outcome(again)), (Ok(0), Ok(0)));
+    assert!(position(&s, revocation) < position(&s, again));
+    s.finish();
+}
+
+#[test]
+fn a_setting_that_leaves_a_switchs_time_as_it_was_does_not_make_it_a_short_one() {
+    for (side, is_of_session) in SIDES.into_iter().flat_map(|side| [(side, true), (side, false)]) {
+        let mut s = far_apart(DELAY);
+        let first_tried = s.now;
+        let (order, due) = guard(&mut s, offer(side, 0), is_of_session, 2_000);
+        s.run_until(due - 2 * HOP);
+        let mut held = s.request(OWNER, order.group, vec![Action::CancelSessionAt { at: due }]);
+        if !is_of_session {
+            held.actions[0].1 = Action::CancelAllAfter { after_ms: Some(2_000) };
+            held.extras = vec![(0, Extra::FirstTried(first_tried))];
+        }
+        let held = s.submit(OWNER, &held);
+        assert_eq!(s.outcome(held), Ok(0));
+        s.run_until(due);
+        assert_eq!(ioc(&mut s, OTHER, taking(offer(side, 0))), 0, "{side:?}, {is_of_session}");
+        s.finish();
+    }
+}
+
+#[test]
+fn an_order_that_waits_in_the_line_takes_no_offer_from_after_its_switch() {
+    for (side, ahead) in
+        SIDES.into_iter().flat_map(|side| [1, 3, 6, 8].map(|hops| (side, hops * HOP)))
+    {
+        let mut s = far_apart(DELAY);
+        let old = s.place(OTHER, offer(side, 9), Gtc);
+        s.place(3, taking(offer(side, 0)), Gtc);
+        let (_, due) = guard(&mut s, offer(side, 20), false, 1_000);
+        // Another's edit wants the only offer, and keeps the owner's order waiting past the time.
+        s.run_until(due - ahead - 3);
+        s.act(OTHER, old.group, replacing(old, offer(side, 0), Gtc));
+        s.run_until(due - HOP - 1);
+        s.place(OWNER, offer(side, 0), Gtc);
+        s.run_until(due - HOP + 1);
+        s.place(3, taking(offer(side, 0)), Gtc);
+        s.finish();
+        let trades = s.settled(BASE);
+        assert!(trades.iter().all(|it| it.taker().owner != account(OWNER)), "{side:?}, {ahead}");
+    }
+}
+
+#[test]
+fn a_claim_takes_no_ask_from_after_its_switch_however_long_its_group_stalls() {
+    for stall in [0, 1_000, 1_990, 2_010, 2_030, 2_100, 3_000] {
+        let mut s = far_apart(0);
+        let setting = s.act(OWNER, QUOTE, Action::CancelAllAfter { after_ms: Some(500) });
+        assert_eq!(s.outcome(setting), Ok(0));
+        let due = time_of(&s, setting) + 500;
+        s.run_until(due - HOP - 1);
+        let bid = s.place(OWNER, buy(100, 1), Ioc);
+        s.run_for(2);
+        s.place(OTHER, sell(100, 1), Gtc);
+        s.run_until(due - 1);
+        s.paused.insert(QUOTE);
+        s.run_for(stall);
+        s.paused.clear();
+        assert_eq!(s.outcome(bid).unwrap_or(0), 0, "{stall}");
+        s.finish();
+    }
+}
+
+#[test]
+#[should_panic(expected = "it trades after its time")]
+fn known_issue_a_short_switch_is_ahead_of_all_that_is_escrowed_after_its_time() {
+    let mut s = far_apart(DELAY);
+    let (_, due) = guard(&mut s, offer(Side::Sell, 0), false, HOP);
+    s.run_until(due);
+    assert_eq!(ioc(&mut s, OTHER, buy(100, 1)), 0, "it trades after its time");
+}

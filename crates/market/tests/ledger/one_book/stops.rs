@@ -263,3 +263,21 @@ fn a_crowd_of_dead_offers_is_in_no_depth_or_trade_and_is_closed_a_few_at_a_time(
         assert!(heights.chunk_by(|a, b| a == b).all(|commit| commit.len() <= CROWD / 10));
     }
 }
+
+#[test]
+fn the_audit_passes_a_pick_between_two_stops_of_which_only_the_first_has_work() {
+    let mut s = Script::delaying((2, 2), 30);
+    s.conditions.repeats = 0.0;
+    s.rest(0, buy(100, 1));
+    s.act(0, QUOTE, Action::CancelAll { market: None });
+    s.run_for(6);
+    // In one commit, the sender then grants the pick, hears of its end and of the stop's, and takes another stop.
+    s.paused.insert(QUOTE);
+    s.place(1, sell(100, 1), Ioc);
+    s.run_for(3_000);
+    s.act(0, QUOTE, Action::CancelAll { market: None });
+    s.run_for(200);
+    s.paused.clear();
+    s.finish();
+    assert!(s.records(QUOTE).any(|it| matches!(it, Record::Claimed(_))));
+}

@@ -248,3 +248,90 @@ fn an_offer_that_gave_way_in_format_6_ends_only_if_that_fill_settles() {
         assert_eq!(s.records(BASE).any(|record| *record == Record::Restored(own)), !settles);
     }
 }
+
+/// Trader 0 has two offers of 10 lots. A fill holds 6 of the first, and their group is cut off before it knows the end.
+fn with_a_held_offer(maker: Limit, settles: bool) -> (Script, [ActionId; 2]) {
+    let mut s = script(5, 3);
+    s.conditions.repeats = 0.0;
+    let offers = [(); 2].map(|_| s.rest(0, Limit { lots: 10, ..maker }));
+    s.place(1, Limit { side: maker.side.opposite(), lots: 6, ..maker }, Ioc);
+    s.run_for(if settles { 12 } else { 7 });
+    s.cut.insert(offers[0].group);
+    s.run_for(10);
+    (s, offers)
+}
+
+#[test]
+fn an_offer_that_an_undecided_fill_holds_keeps_its_rank() {
+    for ((maker, taker), settles) in sides().into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (mut s, [held, next]) = with_a_held_offer(maker, settles);
+        upgrade_all(&mut s);
+        assert_eq!(s.groups[held.group.index()].carried, 1);
+        s.run_for(100);
+        s.cut.clear();
+        s.run_for(10_000);
+        s.place(2, Limit { lots: 11, ..taker }, Ioc);
+        s.finish();
+        let expected = [vec![(held, 10), (next, 1)], vec![(held, 6), (held, 4), (next, 7)]];
+        assert_eq!(makers(&s), expected[usize::from(settles)]);
+    }
+}
+
+#[test]
+fn a_held_ask_keeps_no_other_pairs_market_down() {
+    let (mut s, [held, _]) = with_a_held_offer(sell(100, 1), true);
+    // No panel decides such a fill.
+    s.export_as_format_5();
+    upgrade_all(&mut s);
+    s.cut = [QUOTE].into();
+    s.rest(0, on(1, sell(100, 1)));
+    s.run_for(3_000);
+    let ioc = s.place(2, on(1, buy(100, 1)), Ioc);
+    assert_eq!(s.outcome(ioc), Ok(1));
+    assert!(!makers(&s).contains(&(held, 6)));
+    s.finish();
+}
+
+#[test]
+fn a_reduction_below_what_a_fill_holds_outlasts_a_cut_and_an_upgrade() {
+    let cases = [(true, true), (true, false), (false, true), (false, false)];
+    for ((maker, taker), (settles, upgrades)) in
+        sides().into_iter().flat_map(|side| cases.map(|case| (side, case)))
+    {
+        let (mut s, [order, next]) = with_a_held_offer(maker, settles);
+        let before = s.holds(0, order.group).1;
+        let reduction =
+            s.act(0, order.group, Action::Reduce { order, market: MarketId(0), lots: 5 });
+        s.run_for(2_600);
+        assert_eq!(s.holds(0, order.group).1, before / 20 * 16, "what no fill holds is free");
+        upgrades.then(|| upgrade_all(&mut s));
+        s.run_for(6_000);
+        assert!(!s.answers.contains_key(&reduction));
+        s.cut.clear();
+        match s.answer(reduction) {
+            Record::Reduced(it) => assert!(!settles && (it.size, it.released) == (5, 1)),
+            Record::Closed(it) => assert!(settles && it.filled == 6),
+            other => panic!("{other:?}"),
+        }
+        s.run_for(10_000);
+        s.place(2, Limit { lots: 6, ..taker }, Ioc);
+        s.finish();
+        let expected = [[(order, 5), (next, 1)], [(order, 6), (next, 6)]];
+        assert_eq!(makers(&s), expected[usize::from(settles)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the edit has lost its rank")]
+fn known_issue_an_edited_bid_keeps_its_rank_at_an_upgrade() {
+    let mut s = script(2, 3);
+    let old = s.rest(0, buy(99, 1));
+    let edit = s.order(0, Order { replaces: Some(old), ..Order::new(buy(100, 1), Gtc) });
+    s.run_for(3);
+    s.rest(1, buy(100, 1));
+    upgrade_all(&mut s);
+    s.run_for(100);
+    s.place(2, sell(100, 1), Ioc);
+    s.finish();
+    assert_eq!(makers(&s), [(edit, 1)], "the edit has lost its rank");
+}

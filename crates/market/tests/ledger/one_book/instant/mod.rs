@@ -75,12 +75,11 @@ fn known_issue_sweeps_that_fill_trade_as_foks_would() {
     assert_explained(Kind::Sweeping);
 }
 
-/// A bid that was escrowed just before its switch's time picks asks from after that. Its group refuses
-/// those picks, and other buyers pass the asks meanwhile (D13).
+/// In each, a bid that was escrowed just before its switch's time comes to asks from after that (D13).
 #[test]
-fn known_issue_a_bid_that_its_switch_overtakes_hides_later_asks() {
-    for seed in [2955, 3650, 3751, 7030] {
-        assert_eq!(judge(Kind::Switching, seed), None, "race {seed} is explained");
+fn a_bid_that_its_switch_overtakes_hides_no_later_ask() {
+    for seed in [2955, 3650, 3751, 7030, 12_410, 24_635] {
+        assert!(judge(Kind::Switching, seed).is_some(), "race {seed}");
     }
 }
 
