@@ -51,5 +51,4 @@ Our first draft let waits use the whole allowance. In a busy group some fill is 
 ## What is left
 
 - Reads, sweeps from a third group, and the cancels of a key with funds still write to the last half of a reserve.
-- A file that a crash left open counts in full, and so do those from before a retention was set.
 - A stranger's commit that also holds a record of the group's own counts, but for its passing records.

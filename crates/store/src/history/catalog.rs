@@ -145,6 +145,8 @@ pub struct Catalog {
     unthinned: BTreeMap<Height, Millis>,
     /// By first height, the bytes of each file that no funds have paid for.
     pub unpaid: BTreeMap<Height, u64>,
+    /// With a retention, the first heights of the files that may lack such a figure.
+    pub to_measure: Option<BTreeSet<Height>>,
     /// What the disk had free beyond its reserve at the last look.
     pub spare: u64,
     is_peer_busy: Arc<AtomicBool>,
@@ -191,8 +193,21 @@ impl Catalog {
         unthinned.extract_if(.., is_tried).collect()
     }
 
+    /// The newest file whose unpaid bytes are unknown.
+    pub fn next_to_measure(&mut self) -> Option<ClosedFile> {
+        let heights = self.to_measure.as_mut()?;
+        loop {
+            let first = heights.last()?;
+            match self.closed.get(first).filter(|_| !self.unpaid.contains_key(first)) {
+                Some(file) => return Some(file.clone()),
+                None => _ = heights.pop_last(),
+            }
+        }
+    }
+
     /// The closed files from the newest down, each with the bytes that count against a retention.
-    /// Unpaid bytes do not, up to as many as the disk will have to spare once it has been thinned.
+    /// Unpaid bytes do not, up to as many as the disk will have to spare once it has been thinned. A file
+    /// that has not been measured counts the least that it could, so that nothing is deleted on a guess.
     fn counted(&self) -> impl Iterator<Item = (&ClosedFile, u64)> {
         let unthinned = self.unthinned.keys().filter_map(|first| self.closed.get(first));
         let mut spare = unthinned.fold(self.spare, |sum, file| sum.saturating_add(file.bytes));
@@ -201,7 +216,7 @@ impl Catalog {
             if self.unthinned.contains_key(first) {
                 return (file, 0);
             }
-            let spared = self.unpaid.get(first).map_or(0, |it| file.bytes.min(*it).min(spare));
+            let spared = file.bytes.min(spare).min(*self.unpaid.get(first).unwrap_or(&u64::MAX));
             spare -= spared;
             (file, file.bytes - spared)
         })
@@ -216,6 +231,7 @@ impl Catalog {
         if self.closed_at(start).is_none_or(|held| held.heights.end < end) {
             self.closed.extract_if(start..end, |_, held| held.heights.end <= end).for_each(drop);
             self.closed.insert(start, file);
+            self.to_measure.iter_mut().for_each(|heights| _ = heights.insert(start));
             (self.has_grown, self.joined) = (true, None);
         }
     }
@@ -265,7 +281,7 @@ impl Catalog {
         let mut total = 0;
         let newest = self.counted().find_map(|(file, counted)| {
             total += counted;
-            (total > bytes).then(|| (file.heights.start, bytes - (total - counted)))
+            (total > bytes).then(|| (file.heights.start, file.bytes - (total - bytes)))
         });
         self.straddler = None;
         let Some((newest, room)) = newest else { return Vec::new() };

@@ -100,7 +100,7 @@ fn list_in(place: &Path) -> Result<Vec<(Name, PathBuf)>> {
 
 impl History {
     /// Opens the history in the data directory `data`. Past `retention` bytes, the oldest goes.
-    /// Of the files, it reads only those that were left open.
+    /// Of the files, it reads only those that were left open, and the newest that have not been measured.
     pub fn open(data: &Path, retention: Option<u64>) -> Result<History> {
         History::open_at(data.join(DIRECTORY), retention)
     }
@@ -108,6 +108,7 @@ impl History {
     pub(crate) fn open_at(directory: PathBuf, retention: Option<u64>) -> Result<History> {
         files::make_directory(&directory)?;
         let (mut catalog, mut left_open) = (Catalog::default(), Vec::new());
+        catalog.to_measure = retention.map(|_| Default::default());
         let archive = fs::read_link(directory.join(ARCHIVE)).ok();
         let counts =
             |file: &ClosedFile| retention.is_some() || archive.is_some() && !file.is_archived();
@@ -145,6 +146,7 @@ impl History {
             closed.into_iter().for_each(|file| history.catalog.lock().insert(file));
         }
         history.list_unread()?;
+        history.measure_newest();
         history.trim();
         Ok(history)
     }

@@ -15,7 +15,7 @@ pub fn list(directory: &Path) -> Result<impl Iterator<Item = (Height, Millis)>> 
     Ok(names.filter_map(|Name(first, due)| Some((first, due?))))
 }
 
-/// It needs no sync, since without it one file more counts.
+/// It needs no sync, since without it the file is only thinned later, or not at all.
 pub fn note(directory: &Path, (first, due): (Height, Millis)) -> Result<()> {
     let path = Name(first, Some(due)).path(directory, EXTENSION);
     files::creating().open(&path).at(&path).map(drop)

@@ -155,6 +155,45 @@ fn commits_of_reads_push_nothing_out_of_a_retention_while_the_disk_can_spare_the
     }
 }
 
+#[test]
+fn reads_push_nothing_out_once_the_notes_are_lost_or_a_crash_has_left_their_files_open() {
+    let past = Vec::from_iter([bulky(1, 0, false)].into_iter().chain((2..=12_000).map(of_a_read)));
+    for crashes in [false, true] {
+        let (data, retention) = (tempdir().unwrap(), 1 << 20);
+        let open = || History::open(data.path(), Some(retention)).unwrap();
+        for (first, commits) in (1..).step_by(300).zip(past.chunks(300)) {
+            let mut history = open();
+            (first..).zip(commits).for_each(|(at, it)| history.append(at, it.clone()).unwrap());
+            if crashes { history.sync() } else { history.close() }.unwrap();
+        }
+        let files = data.path().join("history");
+        if !crashes {
+            with_extension(&files, "unpaid").iter().for_each(|it| fs::remove_file(it).unwrap());
+        }
+        assert_eq!(open().kept_from(), None, "crashes: {crashes}");
+        assert!(size(&files) > 2 * retention);
+    }
+}
+
+/// More than a start measures, as on a new disk beside an archive, or under a new retention.
+#[test]
+fn files_that_have_no_notes_are_pruned_only_by_what_they_are_found_to_hold() {
+    let (data, retention) = (tempdir().unwrap(), 48 << 20);
+    let mut history = History::open(data.path(), None).unwrap();
+    for height in 1..=100 {
+        let is_passing = (31..=60).contains(&height);
+        let commit = if is_passing { bulky(height, 0, true) } else { item(height, 1 << 20) };
+        history.append(height, commit).and_then(|()| history.close()).unwrap();
+    }
+    let usual = Options::new(data.path().into(), Digest::ZERO, PeerId(0));
+    let disk = open_with(&Options { history_retention: Some(retention), ..usual }).unwrap().0;
+    let files = data.path().join("history");
+    await_that(|| !with_extension(&files, "pruned").is_empty());
+    disk.store.close();
+    // The retention holds 41 of those of 1 MiB, and the flood lies on top.
+    assert_eq!(History::open(data.path(), Some(retention)).unwrap().kept_from(), Some(30));
+}
+
 /// See journal/bugs/passing-requests-flush-a-retention.md.
 #[test]
 #[should_panic(expected = "older history is gone")]

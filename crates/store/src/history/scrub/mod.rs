@@ -10,7 +10,7 @@ use super::catalog::{ClosedFile, Shared};
 use super::rewriting::{self, Aim};
 use super::roll_call::{RollCall, is_gone};
 use super::salvage::{self, READ_AHEAD};
-use super::{ARCHIVE, Archive, History, archive, delete, loose, unthinned};
+use super::{ARCHIVE, Archive, History, archive, delete, loose, unpaid, unthinned};
 use crate::direct::DirectReader;
 use crate::error::{At, Result, StoreError};
 use crate::files::{self, ReadAt};
@@ -103,6 +103,7 @@ pub struct Scrubber {
     cutting: Pause,
     archiving: Pause,
     rereading: Pause,
+    measuring: Pause,
 }
 
 impl Scrubber {
@@ -118,7 +119,7 @@ impl Scrubber {
             (history.catalog.clone(), history.directory.clone())
         };
         let (local_bytes, shared) = (archive.map(|archive| archive.local_bytes), catalog.clone());
-        let (cutting, archiving, rereading) = Default::default();
+        let (cutting, archiving, rereading, measuring) = Default::default();
         let scrubber = Scrubber {
             history,
             catalog,
@@ -133,6 +134,7 @@ impl Scrubber {
             cutting,
             archiving,
             rereading,
+            measuring,
         };
         (scrubber, move || shared.announce(|catalog| catalog.stopping = true))
     }
@@ -172,6 +174,9 @@ impl Scrubber {
     /// Does what cannot wait for a pass to end. Returns whether to go on.
     fn do_chores(&self) -> Result<bool> {
         self.do_urgent_chores()?;
+        while self.measure_next() && self.catalog.lock().due_for_rewriting().is_none() {
+            self.do_urgent_chores()?;
+        }
         for (aim, file) in std::iter::from_fn(|| self.next_to_rewrite()).take(REWRITES) {
             self.rewrite(aim, &file)?;
             self.use_room_from(&file);
@@ -185,6 +190,28 @@ impl Scrubber {
             }
         }
         Ok(!self.is_stopping())
+    }
+
+    /// Lets one more file count against the retention, in half of its time. Returns whether it did.
+    fn measure_next(&self) -> bool {
+        let (started, mut is_done) = (Instant::now(), false);
+        let next = self.catalog.lock().next_to_measure();
+        let Some(file) = next.filter(|_| !self.is_stopping()) else { return false };
+        self.measuring.run(|| {
+            // A file that is lost or unreadable leaves the catalog, unless its archive is away.
+            let Ok(surplus) = unpaid::measure(&file) else {
+                self.scrub_closed(&file);
+                return false;
+            };
+            let mut history = crate::lock(&self.history);
+            history.note_measure(&file, surplus);
+            history.trim();
+            drop(history);
+            self.catalog.rest(started.elapsed());
+            is_done = true;
+            true
+        });
+        is_done
     }
 
     /// What is left of the files that it has tried to thin counts against the retention from now on.
