@@ -15,6 +15,29 @@ const LAG_ROUNDS: Round = 4;
 /// little behind, and counts as caught up until then.
 pub const FAR_BEHIND: Micros = 2_000_000;
 
+/// Another member's answers to this one's broadcasts.
+#[derive(Default)]
+pub struct Echo {
+    /// How long the last one took, and when it came.
+    took: Micros,
+    at: Micros,
+    /// Since when each has come within a round trip of the one before.
+    since: Micros,
+}
+
+impl Echo {
+    pub fn hear(&mut self, sent_at: Micros, now: Micros) {
+        let since = if now < self.at + self.took { self.since } else { now };
+        *self = Echo { took: now.saturating_sub(sent_at), at: now, since };
+    }
+
+    /// A slow line brings late answers for a long time, and the end of a pause brings them all at once.
+    /// So a round trip is believed for no longer than such answers have been coming.
+    fn delay(&self, now: Micros) -> Micros {
+        if now < self.at + self.took.min(self.at - self.since) { self.took } else { 0 }
+    }
+}
+
 impl Order {
     /// Rounds by which two other members, so at least one honest one, are ahead.
     pub fn lag(&self) -> Round {
@@ -42,10 +65,7 @@ impl Order {
 
     /// For how long it has lacked blocks, or its messages take. No single member can raise this.
     pub fn blocks_behind(&self, now: Micros) -> Micros {
-        let echo = |seat: usize| match self.members[seat].echo {
-            (took, at) if now < at + took => took,
-            _ => 0,
-        };
+        let echo = |seat: usize| self.members[seat].echo.delay(now);
         let lagged = self.lagging_since.map_or(0, |since| now.saturating_sub(since));
         lagged.max(second_highest(std::array::from_fn(echo)))
     }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use harbourline_types::{Micros, SEATS, Seat};
 
+use super::lag::Echo;
 use super::{BlockRef, Order};
 use crate::block::{EpochRound, SignedHead};
 use crate::context::Context;
@@ -25,8 +26,7 @@ pub struct Remote {
     pub highest: Option<SignedHead>,
     /// What it said of this member's past when it was first asked.
     pub early_response: Option<RecoveryResponse>,
-    /// How long its last answer to a broadcast took, and when that came.
-    pub echo: (Micros, Micros),
+    pub echo: Echo,
     /// Its last `sent_at`, and when that arrived.
     stamp: Option<(Micros, Micros)>,
     /// The same, kept after it is echoed.
@@ -96,7 +96,7 @@ impl Order {
             member.least_lead = Some(least);
             member.last_stamp = (broadcast.sent_at, now);
             member.stamp = Some(member.last_stamp);
-            member.echo = broadcast.echo.map_or(member.echo, |at| (now.saturating_sub(at), now));
+            broadcast.echo.into_iter().for_each(|sent_at| member.echo.hear(sent_at, now));
             self.slowness.hear(from, broadcast.delay, now);
             broadcast.echo.into_iter().for_each(|sent_at| self.time_round_trip(cx, from, sent_at));
         }

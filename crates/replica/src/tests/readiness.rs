@@ -64,6 +64,20 @@ fn a_member_is_ready_only_while_it_is_within_seconds_of_its_group() {
     }
 }
 
+/// What lay in its sockets meanwhile says nothing of its line.
+#[test]
+fn a_member_that_was_paused_is_ready_once_it_is_level() {
+    for p in ALL {
+        let (mut world, others) = (spread(), ALL.map(|it| if it == p { (p + 1) % 4 } else { it }));
+        world.load(&ALL, 50, SECOND);
+        world.processes[p].paused_until = world.now + 15 * SECOND;
+        world.load(&others, 50, SECOND);
+        world.run_for(16 * SECOND);
+        assert_eq!(world.replica(p).height(), world.replica(others[p]).height());
+        assert!(world.replica(p).keeps_up(world.now), "{p} is not ready");
+    }
+}
+
 /// One that goes before it has said anything cannot be told from one that is paused, and is waited for (K2).
 #[test]
 fn a_member_that_returns_does_not_wait_for_one_that_goes_while_it_catches_up() {
