@@ -1,7 +1,7 @@
 //! Picks for a sweep's legs on one side of the book, all or none (D15).
 //!
 //! A sweep may have picked in other books, so it waits only for younger ones, and otherwise dies (C5).
-//! It picks behind all that the line has marked, and changes nothing that its failure would not undo.
+//! It goes past no lots that are marked or tied, and changes nothing that its failure would not undo.
 
 use crate::orders::{Place, Slot, place};
 use crate::reach::{Counting, Reach, Shares};
@@ -43,11 +43,10 @@ impl Book {
         self.state.ties.remove(ticket);
         let until = waited.unwrap_or(self.state.now.saturating_add(sweep.waits_ms));
         let may_wait = has_room && self.state.now < until;
-        // One that is alone is in no ring, so like any order it never passes an older offer.
-        let reach = self.reach(sweep, sweep.is_alone);
+        let reach = self.reach(sweep);
         let now = self.share(sweep, &reach, Counting::Now);
-        let ties = self.ties_passed(&reach, now.as_ref());
-        let would_wait = may_wait && (now.is_none() || sweep.is_alone && !ties.is_empty());
+        let ties = if now.is_none() { self.ties_met(&reach) } else { Vec::new() };
+        let would_wait = may_wait && now.is_none();
         let later = would_wait.then(|| self.share(sweep, &reach, Counting::AfterWaiting)).flatten();
         let swept = match (self.state.down, now, later) {
             (Some(reason), ..) => Swept::Refused(reason),

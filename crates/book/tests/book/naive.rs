@@ -631,12 +631,7 @@ impl Naive {
         let all = Vec::from_iter(picks.iter().map(|(_, pick)| *pick));
         assert!(!is_alone || all == walk.picks);
         if is_plain && fok.named.is_none() {
-            let mut prices = all.iter().map(|pick| pick.price);
-            let worst = prices.next_back().unwrap();
-            let better = if sweep.side == Side::Buy { worst - 1 } else { worst + 1 };
-            let limit = Limit { price: better, ..fok.limit };
-            let rest = self.walk(&Placing { limit, ..fok }, Lots::MAX, true);
-            assert!(!rest.is_tied && all.starts_with(&rest.picks), "it has passed a better price");
+            assert!(all == walk.picks, "it has passed an offer");
         }
         for leg in &sweep.legs {
             let own = Vec::from_iter(picks.iter().filter(|it| it.0 == leg.position).map(|it| it.1));

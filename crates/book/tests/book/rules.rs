@@ -231,8 +231,9 @@ fn a_sweep_waits_only_for_younger_ones_and_for_a_second_at_most() {
 }
 
 #[test]
-fn a_sweep_passes_a_tied_offer_for_no_worse_price() {
-    for (price, age, expected) in [(100, 6, "picked"), (101, 6, "dies"), (101, 4, "waits")] {
+fn a_sweep_passes_no_tied_offer() {
+    let cases = [(100, 6, "dies"), (100, 4, "waits"), (101, 6, "dies"), (101, 4, "waits")];
+    for (price, age, expected) in cases {
         let mut rig = book_of(&[order(1, 1, (Sell, 100, 1)), order(2, 1, (Sell, price, 1))]);
         rig.sweep(sweeping(order(3, 2, (Buy, 100, 1)), 5));
         let (sweep, events) = rig.sweep(sweeping(order(4, 3, (Buy, 900, 1)), age));

@@ -125,9 +125,6 @@ impl Picked {
                 picked.steps.entry(order.party.order).or_insert(book.now.step);
             }
             let [want] = book.wants(waiter.entry)[..] else { return };
-            // A sweep picks behind what waiting entries want, at the same price (D15).
-            let is_behind = waiter.entry.placing().is_none() && !book.waiters.is_empty();
-            let worst = picks.last().filter(|_| is_behind).map(|it| it.price);
             let is_barred =
                 waiter.is_barred || waiter.entry.placing().is_some_and(|it| book.has_expired(it));
             let last = book.last_for(want);
@@ -135,7 +132,6 @@ impl Picked {
                 is_barred
                     || last.is_some_and(|last| last < offer.priority)
                     || offer.free() <= lots_of(picks, Some(offer.id()))
-                    || Some(offer.order.limit.price) == worst
             });
             picked.offers.extend(spent.map(|it| (want.id, it.id())));
             *picked.lots.entry(want.id).or_default() += lots_of(picks, None);

@@ -1,7 +1,7 @@
 //! Checks a sweep's picks (D15).
 //!
 //! Several legs can share the same offers in many ways, so the keeper states its picks. Each leg must be whole, and
-//! pass no better price. It may pass an older offer at its own price only if another entry or sweep has need of that.
+//! pass no offer that it could have used, even if another sweep has picked that.
 
 use super::line::{Line, Waiter};
 use super::matching::Matching;
@@ -22,6 +22,12 @@ fn as_order(sweep: &Sweeping, leg: &SweepingLeg, named: Option<ActionId>) -> Off
     )
 }
 
+/// One for each offer that the leg names, or else one for any.
+fn as_orders(sweep: &Sweeping, leg: &SweepingLeg) -> impl Iterator<Item = Offer> {
+    let named = leg.named.iter().copied().map(Some).chain(leg.named.is_empty().then_some(None));
+    named.map(|named| as_order(sweep, leg, named))
+}
+
 pub fn pick(
     (waiter, sweep): (&Waiter, &Sweeping),
     picks: &[(u16, Pick)],
@@ -30,21 +36,19 @@ pub fn pick(
 ) -> Check {
     let is_for_a_leg = |(at, _): &(u16, _)| sweep.legs.iter().any(|leg| leg.position == *at);
     require!(picks.iter().all(is_for_a_leg), Priority, "{} picks for no leg", sweep.fill);
-    let best_tied = |leg| book.offers.best_tied(&as_order(sweep, leg, None));
-    let tied = Vec::from_iter(sweep.legs.iter().map(best_tied));
+    let tied =
+        Vec::from_iter(sweep.legs.iter().map(|leg| {
+            as_orders(sweep, leg).filter_map(|order| book.offers.best_tied(&order)).min()
+        }));
     let take = |leg| take_leg((waiter, sweep, leg), picks, line, book);
     let worst = sweep.legs.iter().map(take).collect::<Check<Vec<_>>>()?;
     for ((leg, worst), tied) in sweep.legs.iter().zip(worst).zip(tied) {
-        let (fill, id, (level, _)) = (sweep.fill, worst.id(), worst.place());
-        let passes_tie = leg.named.is_empty() && tied.is_some_and(|(tied, _)| tied < level);
-        require!(!passes_tie, Priority, "{fill} picks {id} past a better price that is tied");
-        let named = leg.named.iter().copied().map(Some).chain(leg.named.is_empty().then_some(None));
-        for order in named.map(|named| as_order(sweep, leg, named)) {
+        let (fill, id) = (sweep.fill, worst.id());
+        let passes_tie = tied.is_some_and(|tied| tied < worst.place());
+        require!(!passes_tie, Priority, "{fill} picks {id} past an offer that is tied");
+        for order in as_orders(sweep, leg) {
             let first = book.offers.within(&order).next().filter(|it| it.place() < worst.place());
-            let may_pass = |offer: &&Offer| {
-                !line.is_empty() && (order.order.named.is_some() || offer.price() == worst.price())
-            };
-            if let Some(passed) = first.filter(|offer| !may_pass(offer)) {
+            if let Some(passed) = first {
                 return Err(fault!(Priority, "{fill} picks {id} ahead of {}", passed.id()));
             }
         }

@@ -58,7 +58,7 @@ fn may_lose_its_turn<'a>(book: &Book<'a>, edit: &Waiter<'a>) -> bool {
             .any(|other| needs_old(other) || is_earlier_of_its_owner(book, edit, other))
 }
 
-/// No order goes past lots that a sweep has picked, and no sweep does for a worse price. Nor does an order come up
+/// No order or sweep goes past lots that a sweep has picked. Nor does an order come up
 /// short of those that were picked when it came, until that sweep's deadline. So failing sweeps hide no offer (D15).
 pub fn sweeps_hide_nothing(view: &View, tally: &mut Tally) {
     follow(view, |book, happening| {
@@ -69,10 +69,10 @@ pub fn sweeps_hide_nothing(view: &View, tally: &mut Tally) {
         }
         let (id, at, order) = (want.id, book.now.at, waiter.entry.placing());
         let is_past = |tied: &&Offer| {
-            picks.iter().filter_map(|it| book.offer(it.maker)).any(|got| match order {
-                Some(_) => tied.priority < got.priority,
-                None => want.named.is_empty() && tied.priority.1 < got.priority.1,
-            })
+            picks
+                .iter()
+                .filter_map(|it| book.offer(it.maker))
+                .any(|got| tied.priority < got.priority)
         };
         let passed = book.within(want).filter(|it| it.is_sure && book.is_tied(it)).find(is_past);
         let passed = passed.map(Offer::id);

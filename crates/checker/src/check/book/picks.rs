@@ -34,7 +34,7 @@ pub fn none_passed(view: &View, tally: &mut Tally) {
         _ if book.is_blind || book.down.is_some() => {}
         Happening::Runs(waiter, picks) => {
             if let [want] = book.wants(waiter.entry)[..] {
-                judge_picks(book, want, matches!(waiter.entry, Entry::Sweep(_)), picks, tally);
+                judge_picks(book, want, picks, tally);
             }
         }
         Happening::Uncrosses(id, picks) => judge_uncrossing(book, id, picks, tally),
@@ -62,20 +62,14 @@ fn want_of(offer: &Offer) -> Want<'static> {
 }
 
 /// A taker that rests passes the offers that are newer than itself.
-fn judge_picks(book: &Book, want: Want, is_sweep: bool, picks: &[Pick], tally: &mut Tally) {
+fn judge_picks(book: &Book, want: Want, picks: &[Pick], tally: &mut Tally) {
     let Some(last) =
         picks.iter().filter_map(|it| book.offer(it.maker)).max_by_key(|it| it.priority)
     else {
         return;
     };
     let turn = book.offer(want.id).map_or((u64::MAX, u64::MAX), Offer::turn);
-    // A sweep picks behind what waiting entries want, but for no worse price unless it names its offers (D15).
-    let may_pass = |offer: &&Offer| {
-        is_sweep
-            && !book.waiters.is_empty()
-            && (!want.named.is_empty() || offer.priority.1 == last.priority.1)
-    };
-    let best = book.left_through(turn, want, picks).map(|it| it.0).find(|it| !may_pass(it));
+    let best = book.left_through(turn, want, picks).map(|it| it.0).next();
     let passed = best.filter(|it| it.priority < last.priority).map(Offer::id);
     let (id, taken, at) = (want.id, last.id(), book.now.at);
     require!(tally, passed.is_none(), "{id:?} took {taken:?} at {at:?}, and passed {passed:?}");
@@ -92,7 +86,7 @@ fn judge_uncrossing(book: &Book, id: Id, picks: &[Pick], tally: &mut Tally) {
     let taker = taker.filter(is_newer);
     require!(tally, taker.is_some(), "{id:?} took at {at:?}, and was not the newer of a cross");
     let Some(taker) = taker else { return };
-    judge_picks(book, want_of(taker), false, picks, tally);
+    judge_picks(book, want_of(taker), picks, tally);
     let first = first_cross(book).map(|[_, newer]| newer);
     let ahead = first.filter(|it| it.turn() < taker.turn()).map(Offer::id);
     require!(tally, ahead.is_none(), "{id:?} took at {at:?}, ahead of {ahead:?}");

@@ -118,18 +118,19 @@ fn a_sweep_of_one_book_passes_no_older_offer_however_long_that_is_picked() {
 }
 
 #[test]
-#[should_panic(expected = "the later offer has traded first")]
-fn known_issue_a_sweep_passes_no_older_offer_at_its_price_that_a_failing_sweep_has_picked() {
-    let made = |is_tied: bool| {
+fn a_sweep_passes_no_older_offer_at_its_price_that_a_failing_sweep_has_picked() {
+    let made = |is_tied: bool, is_named: bool| {
         let mut s = Script::new(4, 4);
         let offers = [0, 3].map(|trader| s.rest(trader, on(2, sell(100, 1))));
         s.rest(0, on(4, sell(50, 1)));
         s.sweep(1, &[(on(2, buy(99 + u64::from(is_tied), 1)), &[]), (on(4, buy(1, 1)), &[])]);
         s.run_for(1);
-        s.sweep(2, &[(on(2, buy(100, 1)), &[]), (on(4, buy(50, 1)), &[])]);
+        let named = if is_named { &offers[..] } else { &[] };
+        s.sweep(2, &[(on(2, buy(100, 1)), named), (on(4, buy(50, 1)), &[])]);
         s.finish();
         offers.map(|offer| s.settled(BASE).iter().any(|trade| trade.maker().order == offer))
     };
-    assert_eq!(made(false), [true, false]);
-    assert_eq!(made(true), [true, false], "the later offer has traded first");
+    for (is_tied, is_named) in [(false, false), (true, false), (true, true)] {
+        assert_eq!(made(is_tied, is_named), [true, false], "{is_tied}, {is_named}");
+    }
 }

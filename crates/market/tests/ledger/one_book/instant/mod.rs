@@ -68,10 +68,8 @@ fn the_hardest_races_with_faults_are_explained() {
     }
 }
 
-/// In a few races a sweep passes an older offer at its price (D15).
 #[test]
-#[should_panic(expected = "races have no explanation")]
-fn known_issue_sweeps_that_fill_trade_as_foks_would() {
+fn sweeps_that_fill_trade_as_foks_would() {
     assert_explained(Kind::Sweeping);
 }
 
