@@ -417,7 +417,7 @@ pub enum Move {
     FillEnded(FillId),
     /// The oldest picks that could make no fill have come back.
     Unbound,
-    /// The sender has answered this question, so the fences up to it have passed.
+    /// The sender has answered this question, so the fences up to it have passed. Or else [`Entries::ALONE`].
     Heard(u64),
     /// From here on nothing is picked, and an order that cannot rest is refused for this reason.
     Down(Reason),
@@ -451,6 +451,9 @@ pub const MOST_WAITING_ORDERS: usize = 4_096;
 
 /// How long an edit that meets its owner's offer waits for an end of that offer to arrive (D8).
 pub const OTHER_QUOTE_MS: Millis = 250;
+
+/// No bid is answered as saved until the orders that were sent up to it are so old (D16, D18).
+pub const SAVED_AFTER_MS: Millis = 2_000;
 
 /// A fok that meets this many offers is *large*. Once an owner's large foks have met [`FOK_SHARE`] offers of
 /// one book in a commit, its others are refused as contended, since one that fails costs it nothing (D24).

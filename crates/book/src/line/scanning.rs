@@ -158,18 +158,14 @@ impl Book {
         self.emit(Event::Released(ticket));
         let may_rest = entry.placing().is_some_and(|new| Order::new(new, 0, 0).rests());
         if ticket.side == Side::Buy && may_rest && self.state.down.is_none() {
-            self.state.last_bid_at = came_at.max(self.state.last_bid_at);
+            self.state.turns.note_bid(came_at);
         }
         match &entry {
             Entry::Place { order, .. } if is_barred || veto.is_some() => {
                 self.refuse(ticket, order, veto.unwrap_or(Reason::Contended))
             }
             Entry::Place { order, .. } => {
-                let (named, mut order) = (order.named, Order::new(order, number, order.counted));
-                if turn == Turn::None {
-                    // It has yielded, so others may have traded past its date (D16).
-                    order.since = self.state.now;
-                }
+                let (named, order) = (order.named, Order::new(order, number, order.counted));
                 self.run(Running { ticket, order, named });
             }
             Entry::End { order, .. } => self.end(ticket, order),

@@ -61,6 +61,8 @@ pub struct Naive {
     /// Counts arrivals, and the ends that join the line.
     arrivals: u64,
     last_bid_at: Millis,
+    ran_at: Millis,
+    pub is_sender_alone: bool,
     expected: VecDeque<Event>,
     pub now: Millis,
     pub fence: u64,
@@ -94,10 +96,16 @@ impl Naive {
         if offer.is_parked { 0 } else { offer.left }
     }
 
-    fn seniority(&self, order: &Placing) -> Millis {
-        let since =
-            order.date.max(if order.limit.side == Side::Buy { self.last_bid_at } else { 0 });
-        if self.down.is_some() { since.min(self.now) } else { self.now }
+    fn seniority(&mut self, order: &Placing) -> Millis {
+        let date = order.date;
+        if self.down.is_none() {
+            return self.now;
+        } else if order.limit.side == Side::Sell {
+            return date.max(self.ran_at).min(self.now);
+        } else if !self.is_sender_alone {
+            self.last_bid_at = self.last_bid_at.max(self.ran_at.min(date + SAVED_AFTER_MS));
+        }
+        date.max(self.last_bid_at).min(self.now)
     }
 
     fn on_offer(&self, side: Side) -> Vec<Offer> {
@@ -227,6 +235,7 @@ impl Naive {
         } else if rests(order) {
             let (left, open, order) = (walk.left, lots - walk.left, *order);
             self.arrivals += 1;
+            let since = self.seniority(&order);
             self.offers.push(Offer {
                 order,
                 arrival,
@@ -237,7 +246,7 @@ impl Naive {
                 counted,
                 open,
                 is_parked: false,
-                since: self.seniority(&order),
+                since,
             });
             self.rule(&order, Ruling::Rests);
         } else {
@@ -288,7 +297,7 @@ impl Naive {
 
     fn apply(
         &mut self,
-        Waiter { ticket, entry, wait, arrival, came_at, is_barred, turn, is_from_outage, .. }: Waiter,
+        Waiter { ticket, entry, wait, arrival, came_at, is_barred, is_from_outage, .. }: Waiter,
     ) {
         let by_entry = Ending::Entry(ticket.number);
         if ticket.side == Side::Buy && entry.placing().is_some_and(rests) && self.down.is_none() {
@@ -307,10 +316,7 @@ impl Naive {
                 self.warnings.extend(due.map(|due| (owner, (due, wait.until))));
             }
             Entry::Place { order, .. } => {
-                self.run(&order, arrival, (order.limit.lots, order.counted));
-                if let Some(at) = self.find(order.party.order).filter(|_| turn.is_none()) {
-                    self.offers[at].since = self.now;
-                }
+                self.run(&order, arrival, (order.limit.lots, order.counted))
             }
             Entry::End { order, .. } => _ = self.close(order, by_entry),
             Entry::Reduce { order, lots, .. } => match self.live(order) {
@@ -334,12 +340,11 @@ impl Naive {
                 match size {
                     Ok((lots, counted)) => {
                         self.rule(&new.order, Ruling::Sized { lots, counted });
-                        self.run(&new.order, arrival, (lots, counted));
-                        if let Some(at) = self.find(new.order.party.order) {
-                            match is_from_outage && self.down.is_some() {
-                                true => self.offers[at].rank = arrival,
-                                false => self.offers[at].since = self.now,
-                            }
+                        let is_dated = is_from_outage && self.down.is_some();
+                        let date = if is_dated { new.order.date } else { self.now };
+                        self.run(&Placing { date, ..new.order }, arrival, (lots, counted));
+                        if let Some(at) = self.find(new.order.party.order).filter(|_| is_dated) {
+                            self.offers[at].rank = arrival;
                             self.offers.sort_by_key(|offer| offer.rank);
                         }
                     }
@@ -657,6 +662,9 @@ impl Naive {
     /// Judges all that a book has done in one call.
     pub fn follow(&mut self, events: &[Event]) {
         for event in events {
+            if *event == Event::Up || matches!(event, Event::Released(_)) && self.down.is_none() {
+                self.ran_at = self.now;
+            }
             let of = |ticket: &Ticket| {
                 self.waiters.iter().position(|waiter| waiter.ticket == *ticket).unwrap()
             };

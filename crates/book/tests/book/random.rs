@@ -232,7 +232,7 @@ impl Run {
         let fence = self.naive.fence;
         // One fence in four lapses.
         let heard = if fence % 4 == 3 { self.naive.heard } else { fence };
-        self.naive.heard = heard;
+        (self.naive.heard, self.naive.is_sender_alone) = (heard, heard == Entries::ALONE);
         self.call(|book, now| {
             book.hear(heard);
             book.advance(fence, now)
@@ -247,6 +247,10 @@ impl Run {
         self.naive.down = down.or(self.naive.down);
         self.is_down = down.is_some();
         self.call(|book, now| book.set_down(down, now));
+        if self.is_down && self.rig.now.is_multiple_of(2) {
+            self.naive.is_sender_alone = true;
+            self.call(|book, _| book.hear(Entries::ALONE));
+        }
     }
 
     fn step(&mut self) {

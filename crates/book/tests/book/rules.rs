@@ -375,9 +375,11 @@ fn lots_that_came_back_do_not_pass_a_better_and_earlier_order_of_an_outage() {
     });
     rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
     rig.call(|book, now| book.picks_ended(picks.as_ref().unwrap(), &[], now));
-    let better = Placing { date: 40, ..order(3, 3, (Sell, 99, 1)) };
+    rig.call(|book, _| book.hear(Entries::ALONE));
+    let better = Placing { date: 40, ..order(3, 3, (Buy, 101, 1)) };
     rig.place(better);
-    let expected = trades(&book_of(&[order(1, 1, (Buy, 100, 1))]).place(better));
+    let sale = order(2, 2, (Sell, 100, 1));
+    let expected = trades(&book_of(&[order(1, 1, (Buy, 100, 1)), better]).place(sale));
     assert_eq!(trades(&rig.call(|book, now| book.set_down(None, now))), expected);
 }
 
@@ -474,8 +476,7 @@ fn a_sweep_of_several_books_gives_up_its_place_for_lots_that_it_had_not_marked()
 }
 
 #[test]
-#[should_panic(expected = "it is ahead of a bid that has gone past it")]
-fn known_issue_an_order_that_waits_as_its_book_goes_down_has_no_turn_ahead_of_a_trade() {
+fn an_order_that_waits_as_its_book_goes_down_has_no_turn_ahead_of_a_trade() {
     let mut rig = book_of(&[order(1, 1, (Buy, 99, 1)), order(2, 2, (Sell, 101, 1))]);
     rig.place(order(5, 5, (Sell, 110, 1)));
     rig.enter(Sell, &replace(5, order(6, 5, (Sell, 99, 1))), 1);
@@ -485,4 +486,19 @@ fn known_issue_an_order_that_waits_as_its_book_goes_down_has_no_turn_ahead_of_a_
     rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
     let events = rig.call(|book, now| book.set_down(None, now));
     assert!(!trades(&events).contains(&(4, 3, 1)), "it is ahead of a bid that has gone past it");
+}
+
+#[test]
+fn a_bid_on_its_way_goes_behind_what_has_run_unless_it_may_have_had_its_answer() {
+    for (is_alone, asked_at, taker) in [(false, 1_500, 2), (false, 2_500, 1), (true, 1_500, 1)] {
+        let mut rig = Rig::new();
+        rig.now = asked_at;
+        rig.place(order(1, 1, (Sell, 99, 1)));
+        rig.now = 3_000;
+        rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
+        is_alone.then(|| rig.call(|book, _| book.hear(Entries::ALONE)));
+        rig.place(Placing { date: 100, ..order(2, 2, (Buy, 101, 1)) });
+        let events = rig.call(|book, now| book.set_down(None, now));
+        assert_eq!(trades(&events), [(taker, 3 - taker, 1)], "{is_alone}, {asked_at}");
+    }
 }

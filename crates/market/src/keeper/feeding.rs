@@ -99,6 +99,7 @@ impl Exchange {
         let questions = &mut self.keeper.partner(from).questions;
         if heard == Some(Entries::ALONE) {
             questions.heed_outage();
+            self.keeper.with_turn(from).push(Queued::Heard(Entries::ALONE));
         } else if let Some(heard) = heard.filter(|number| questions.hear(*number, self.cx.now)) {
             if questions.is_in_touch(self.cx.now) {
                 self.cx.clocks.renew_lead(from, self.cx.now);

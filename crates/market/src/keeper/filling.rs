@@ -6,8 +6,9 @@ use super::{BookId, Keeper};
 use crate::exchange::Exchange;
 use crate::trading::holds::{Escrow, Role};
 use harbourline_commit::Event;
-use harbourline_commit::limits::UNREACHABLE_MS;
-use harbourline_types::book::{Ending, Entry, Move, Pick, Picks, Placing, Reply, Ruling, Ticket};
+use harbourline_types::book::{
+    Ending, Entry, Move, Pick, Picks, Placing, Reply, Ruling, SAVED_AFTER_MS, Ticket,
+};
 use harbourline_types::{
     ActionId, FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason, Side, TimeInForce,
     Trade,
@@ -126,7 +127,7 @@ impl Exchange {
         let longest_silence = self.longest_silence();
         let (partner, cx) = (self.keeper.partner(sender), &self.cx);
         let patience =
-            if partner.follows_silence(cx.now) { UNREACHABLE_MS } else { longest_silence };
+            if partner.follows_silence(cx.now) { SAVED_AFTER_MS } else { longest_silence };
         let first = entries.iter().find_map(|entry| Some((entry, entry.placing()?)));
         let Some((entry, order)) = first else { return };
         let claim = match *entry {

@@ -6,8 +6,7 @@ use crate::exchange::Exchange;
 use crate::sender::link::{Awaited, Effect};
 use crate::tables::Key;
 use crate::trading::errands::{EntryId, Purpose};
-use harbourline_commit::limits::UNREACHABLE_MS;
-use harbourline_types::book::{Ending, Entry, Ruling};
+use harbourline_types::book::{Ending, Entry, Ruling, SAVED_AFTER_MS};
 use harbourline_types::{GroupId, Millis, Output, Reason};
 
 const UNHEARD: Ruling = Ruling::Ended(Ending::Refused(Reason::GroupUnreachable));
@@ -77,7 +76,7 @@ impl Exchange {
     /// Answers an offer as saved, once the last order ahead of it, which went at `sent_at`, is so old that its
     /// book will go down before it runs that (D17). So no later ask takes its turn.
     fn save(&mut self, keeper: GroupId, order: Key, sent_at: Millis, out: &mut Output) {
-        let due = sent_at.saturating_add(UNREACHABLE_MS);
+        let due = sent_at.saturating_add(SAVED_AFTER_MS);
         match self.cx.engine.running_time(self.cx.now) < due && !self.upgrade.is_closing() {
             true => self.sender.link(keeper).saving.push_back((due, order)),
             false => self.rule(keeper, order, Ruling::Rests, out),

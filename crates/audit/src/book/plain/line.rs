@@ -34,8 +34,6 @@ pub struct Waiter {
     has_waited: bool,
     /// Whether it is an edit that has kept its turn past its fence and delay, since nothing needed its old offer.
     is_confirmed: bool,
-    /// Whether it has waited with no turn.
-    pub has_yielded: bool,
     /// Whether it may not take.
     pub is_barred: bool,
     /// Why it places nothing.
@@ -186,7 +184,6 @@ impl Line {
                 wanted,
                 has_waited,
                 is_confirmed,
-                has_yielded: false,
                 is_barred,
                 veto: None,
                 ahead_of: None,
@@ -254,7 +251,6 @@ impl Line {
                 false => !self.is_empty(),
             };
             require!(may_yield || is_edit && has_cause, Priority, "{entry:?} is denied its turn");
-            waiter.has_yielded = true;
             self.end_turn(&waiter);
         }
         self.waiters.insert(waiter.arrival, waiter);

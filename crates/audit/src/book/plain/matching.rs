@@ -4,7 +4,9 @@
 
 use super::offers::{Offer, Offers, Place};
 use crate::Map;
-use harbourline_types::book::{Ending, FOK_SHARE, LARGE_FOK, Pick, Replacing, Ruling};
+use harbourline_types::book::{
+    Ending, FOK_SHARE, LARGE_FOK, Pick, Replacing, Ruling, SAVED_AFTER_MS,
+};
 use harbourline_types::limits::MAX_TRADES;
 use harbourline_types::{Account, ActionId, CloseCause, Lots, Millis, Reason, Side, TimeInForce};
 
@@ -14,8 +16,11 @@ pub struct Matching {
     /// Why nothing is picked.
     pub down: Option<Reason>,
     pub now: Millis,
-    /// When the last gtc or post-only bid came that has taken effect while the book was up (D16).
+    /// When the book last came up, or ran an entry while it was up. No ask that rests later counts as earlier (D16).
+    pub ran_at: Millis,
+    /// The same for bids.
     pub last_bid_at: Millis,
+    pub is_sender_alone: bool,
     /// The order that has taken effect, while it has more to take.
     taker: Option<Offer>,
     /// The offer that has just come back from being parked, until it has taken.
@@ -197,15 +202,23 @@ impl Matching {
                 _ => Ruling::Ended(Ending::Ran),
             };
             if ruling == Ruling::Rests {
-                let earliest = if taker.side() == Side::Buy { self.last_bid_at } else { 0 };
-                let since = taker.since.max(earliest);
-                let since = self.down.map_or(self.now, |_| since.min(self.now));
+                let since = self.down.map_or(self.now, |_| self.turn_in_outage(&taker));
                 self.offers.rest(Offer { since, ..taker });
                 self.offers.change(&taker.id(), |_| ());
             }
             self.rulings.push((taker, ruling));
             self.taker = None;
         }
+    }
+
+    /// A bid that was on its way goes behind what has run, but no further than it can have been answered (D16).
+    fn turn_in_outage(&mut self, order: &Offer) -> Millis {
+        if order.side() == Side::Buy && !self.is_sender_alone {
+            let saved_at = order.since.saturating_add(SAVED_AFTER_MS);
+            self.last_bid_at = self.last_bid_at.max(self.ran_at.min(saved_at));
+        }
+        let earliest = if order.side() == Side::Buy { self.last_bid_at } else { self.ran_at };
+        order.since.max(earliest).min(self.now)
     }
 
     pub fn running(&self) -> Option<ActionId> {

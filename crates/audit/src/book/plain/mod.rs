@@ -10,7 +10,7 @@ mod sweeps;
 
 use super::{Bid, Bound, Rules, SweptPicks, Wait};
 use crate::violation::{Check, fault, require};
-use harbourline_types::book::{Ending, Entry, Pick, Picks, Ruling, Sweeping, Ticket};
+use harbourline_types::book::{Ending, Entries, Entry, Pick, Picks, Ruling, Sweeping, Ticket};
 use harbourline_types::{
     ActionId, CloseCause, FillId, Lots, MarketId, Millis, Reason, Side, TimeInForce,
 };
@@ -50,6 +50,12 @@ impl Book {
         Moment { heard: self.heard, time: self.matching.now }
     }
 
+    fn note_run(&mut self) {
+        if self.matching.down.is_none() {
+            self.matching.ran_at = self.matching.now;
+        }
+    }
+
     fn take_effect(&mut self, waiter: &Waiter) -> Check {
         let (Ticket { side, number }, book) = (waiter.ticket, &mut self.matching);
         book.in_turn = None;
@@ -80,9 +86,8 @@ impl Book {
                 )
             }
             (_, Some(order)) => {
-                let since = if waiter.has_yielded { book.now } else { order.since };
                 let bar = waiter.veto.or(waiter.is_barred.then_some(Reason::Contended));
-                book.place(Offer { since, ..order }, bar)
+                book.place(order, bar)
             }
             (Entry::End { order, .. }, _) => book.end(order, Ending::Entry(number)),
             (Entry::Reduce { order, lots, .. }, _) => book.reduce(order, *lots, number),
@@ -124,6 +129,7 @@ impl Rules for Book {
     }
 
     fn release(&mut self, ticket: Ticket) -> Check {
+        self.note_run();
         let Some(waiter) = self.line.take(ticket) else {
             let goes_on = self.last.as_ref().is_some_and(|last| last.ticket == ticket);
             require!(goes_on, Priority, "{ticket:?} takes effect, but has not arrived");
@@ -201,11 +207,13 @@ impl Rules for Book {
 
     fn hear(&mut self, question: u64, _: Millis) -> Check {
         self.heard = self.heard.max(question);
+        self.matching.is_sender_alone = question == Entries::ALONE;
         Ok(())
     }
 
     fn set_down(&mut self, why: Option<Reason>) {
         self.matching.down = why;
+        self.note_run();
         self.matching.go_on();
     }
 

@@ -7,6 +7,9 @@ use crate::evidence::Certified;
 use crate::wire::{FillId, Id, Key, Limit, Party, Reason, Side, Tif};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+/// A bid that has been sent is not answered as saved until it is so old (D18).
+const SAVED_AFTER_MS: u64 = 2_000;
+
 /// Side, then price, then the step at which it came to rest (D4).
 pub type Priority = (Side, u64, u64);
 
@@ -85,6 +88,9 @@ pub struct Book<'a> {
     pub down: Option<Reason>,
     /// When the last bid came that has run while it was up. None that follows counts as earlier (D16).
     last_bid_at: u64,
+    /// When it last came up, or ran an entry while it was up.
+    ran_at: u64,
+    is_sender_alone: bool,
     /// The last question whose answer the keeper has told it of.
     pub heard: u64,
     /// While picks that made no fill have yet to come back.
@@ -159,6 +165,8 @@ impl<'a> Book<'a> {
             fills,
             down: None,
             last_bid_at: 0,
+            ran_at: 0,
+            is_sender_alone: false,
             heard: 0,
             is_blind: false,
             vetoed: None,
@@ -290,22 +298,36 @@ impl<'a> Book<'a> {
         {
             let (id, side) = (order.party.order, order.limit.side);
             // An edit has the turn of its arrival only if it has waited in an outage (D16).
-            let is_dated = self.down.is_some()
-                && if entry.is_end() { waiter.is_from_outage } else { !waiter.has_yielded };
+            let is_dated = self.down.is_some() && (!entry.is_end() || waiter.is_from_outage);
             let step = if is_dated && entry.is_end() { waiter.entered.step } else { self.now.step };
             let priority = (side, rank(side, order.limit.price), step);
             let (size, picked, spent) = (lots + counted, counted, counted);
             let is_sure = was_sure
                 && obstacle.is_none()
                 && !self.view.acts.get(&id).is_some_and(|it| it.is_contended());
-            let date = order.date.max(if side == Side::Buy { self.last_bid_at } else { 0 });
-            let date = if is_dated { date.min(self.now.time) } else { self.now.time };
+            let date = if is_dated { order.date } else { self.now.time };
+            let date = self.turn_from(side, date);
             let entered = waiter.entered.step;
             let offer = Offer { order, priority, date, entered, size, picked, spent, is_sure };
             self.offers.insert(priority, offer);
             self.places.insert(id, priority);
             self.expiries.extend(order.expires_at.map(|time| (time, id)));
         }
+    }
+
+    pub(super) fn note_run(&mut self) {
+        if self.down.is_none() {
+            self.ran_at = self.now.time;
+        }
+    }
+
+    /// No order goes ahead of what has run, but for a bid that may have been answered as saved by then (D16).
+    fn turn_from(&mut self, side: Side, date: u64) -> u64 {
+        if side == Side::Buy && self.down.is_some() && !self.is_sender_alone {
+            self.last_bid_at = self.last_bid_at.max(self.ran_at.min(date + SAVED_AFTER_MS));
+        }
+        let earliest = if side == Side::Buy { self.last_bid_at } else { self.ran_at };
+        date.max(earliest).min(self.now.time)
     }
 
     /// A replacement places nothing if the book has ended its old offer. If that is in doubt, only its receipt tells.
@@ -467,7 +489,7 @@ impl<'a> Book<'a> {
                 self.down = Some(reason);
                 self.waiters.values_mut().for_each(|it| it.was_down = true);
             }
-            Move::Up => self.down = None,
+            Move::Up => (self.down, self.ran_at) = (None, self.now.time),
             Move::Waits { ticket, holds } => self.note_wait(ticket, holds),
             Move::Barred(ticket) => {
                 self.waiters.get_mut(&ticket).into_iter().for_each(|it| it.is_barred = true)
@@ -476,7 +498,9 @@ impl<'a> Book<'a> {
                 let edit = self.waiters.get(&ticket).and_then(|it| it.entry.placing());
                 self.vetoed = edit.map(|it| it.party.order);
             }
-            Move::Heard(question) => self.heard = question,
+            Move::Heard(question) => {
+                (self.heard, self.is_sender_alone) = (question.max(self.heard), question == 0)
+            }
             Move::Released(_) | Move::Swept { .. } | Move::Uncrosses => {}
         }
     }

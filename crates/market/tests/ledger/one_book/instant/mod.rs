@@ -15,9 +15,7 @@ fn judge(kind: Kind, seed: u64) -> Option<bool> {
     let mut race = Race::run(kind, seed);
     let (calls, trades) = (race.calls(), race.trades());
     let is_explained = is_explained(&calls, &trades);
-    if !is_explained && kind == Kind::Troubled && race.meets_a_known_issue() {
-        println!("race {seed} has no explanation but a known issue");
-    } else if !is_explained {
+    if !is_explained {
         let calls = String::from_iter(calls.iter().enumerate().map(|call| format!("{call:?}\n")));
         println!("nothing explains {trades:?} in race {seed}, from\n{calls}{}", race.story());
         return None;
