@@ -69,7 +69,14 @@ impl Protocol {
         let patience = Patience::new(fill.opened_at, fill.opened_at);
         self.fills.insert(
             id,
-            Box::new(Entry { fill, wake_at: Some(0), booking, patience, has_no_picks: false }),
+            Box::new(Entry {
+                fill,
+                wake_at: Some(0),
+                booking,
+                patience,
+                has_no_picks: false,
+                follows: 0,
+            }),
         );
         Some(())
     }

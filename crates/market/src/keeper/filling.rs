@@ -5,6 +5,7 @@
 use super::{BookId, Keeper};
 use crate::exchange::Exchange;
 use crate::trading::holds::{Escrow, Role};
+use harbourline_book::Event::Ruled;
 use harbourline_commit::Event;
 use harbourline_types::book::{
     Ending, Entry, Move, Pick, Picks, Placing, Reply, Ruling, SAVED_AFTER_MS, Ticket,
@@ -82,6 +83,10 @@ impl Keeper {
     }
 }
 
+fn lots_of(picks: &Picks) -> Lots {
+    picks.picks.iter().map(|pick| pick.lots).sum()
+}
+
 /// What `trades` have settled of each pick. An over-faulted sender may have granted other bids than
 /// those picked. The taker's lots are spent all the same, so they count against the first picks left.
 fn settled_of(picks: &Picks, trades: &[Trade]) -> Vec<Pick> {
@@ -152,7 +157,7 @@ impl Exchange {
 
     /// Grants `picks` to their taker's claim, or else opens a fill for them.
     pub(super) fn fill_picks(&mut self, book: BookId, picks: Picks, out: &mut Output) {
-        let made = match self.grant_claim(&picks, out) {
+        let made = match self.grant_claim(book, &picks, out) {
             Some(claim) => Ok(claim),
             None => self.open_fill(book, &picks, out),
         };
@@ -183,10 +188,7 @@ impl Exchange {
         match picks.side {
             Side::Buy => picks.picks.iter().map(|pick| escrow(&pick.maker, pick.lots)).collect(),
             Side::Sell if picks.picks.is_empty() => Some(vec![self.escrow_of_order(&picks.taker)?]),
-            Side::Sell => {
-                let lots = picks.picks.iter().map(|pick| pick.lots).sum();
-                Some(vec![escrow(&picks.taker, lots)?])
-            }
+            Side::Sell => Some(vec![escrow(&picks.taker, lots_of(picks))?]),
         }
     }
 
@@ -214,10 +216,21 @@ impl Exchange {
         }
     }
 
-    /// Grants the taker's claim, if it has one.
-    fn grant_claim(&mut self, picks: &Picks, out: &mut Output) -> Option<FillId> {
+    /// Grants the taker's claim, if it has one. That may have gone past asks in this group's own fills (F9).
+    fn grant_claim(&mut self, book: BookId, picks: &Picks, out: &mut Output) -> Option<FillId> {
         let claim = self.keeper.fills.arrivals.get_mut(&picks.taker)?.take()?;
         let open = self.awaited_claim(claim, &picks.taker)?.clone();
+        let kept = self.keeper.kept(book);
+        let has_ended = matches!(kept.book.peek(), Some(Ruled(.., Ruling::Ended(_))));
+        let earlier = kept
+            .last_fills
+            .own_with_asks
+            .filter(|it| self.keeper.fills.has_picks(*it, book.sender));
+        if earlier.is_some() && !has_ended && lots_of(picks) < open.legs[0].limit.lots {
+            // A claim holds all of its order until it ends, and the rest may be picked before that.
+            self.cx.engine.refuse(claim, Reason::NotEnoughOffered, out);
+            return None;
+        }
         let trade = |(pick, maker): (&Pick, Escrow)| Trade {
             leg: 0,
             market: picks.market,
@@ -231,6 +244,8 @@ impl Exchange {
         };
         let trades = picks.picks.iter().zip(self.escrows_of(picks)?).map(trade).collect();
         self.reserve_all((claim, &open), picks, out);
+        self.keeper.kept(book).last_fills.claim = Some(claim);
+        earlier.inspect(|earlier| self.cx.engine.follow(book.market, *earlier, claim));
         self.cx.grant(claim, trades, out);
         Some(claim)
     }
@@ -260,9 +275,15 @@ impl Exchange {
             escrowed_at: date.unwrap_or(escrow.escrowed_at),
             post_only: escrow.tif == TimeInForce::PostOnly,
         };
+        let has_asks = matches!(escrows[0].tif, TimeInForce::Gtc | TimeInForce::PostOnly);
         let open = Arc::new(Open::new(kind, escrows.into_iter().map(leg).collect()));
         let fill = self.cx.engine.open(open.clone(), out)?;
-        picks.picks.is_empty().then(|| self.cx.engine.note_no_picks(fill));
+        let last = &mut self.keeper.kept(book).last_fills;
+        match picks.picks.is_empty() {
+            true => self.cx.engine.note_no_picks(fill),
+            false if has_asks => (last.own, last.own_with_asks) = (Some(fill), Some(fill)),
+            false => last.own = Some(fill),
+        }
         self.reserve_all((fill, &open), picks, out);
         self.keeper.partner(book.sender).reply(Reply::Picked(fill, picks.clone()));
         Ok(fill)

@@ -43,11 +43,21 @@ pub struct Kept {
     pub down: Option<Reason>,
     /// The fills that have been given up, or have failed with another, until their lots are back (D16).
     pub failing: BTreeSet<FillId>,
+    pub last_fills: LastFills,
     /// What the sender was last told.
     pub best_ask: Option<Ticks>,
     /// This commit's.
     #[serde(skip)]
     pub moves: Vec<Move>,
+}
+
+/// The last fills of each kind to have had picks of one book. Those of one kind end in their order (F9).
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LastFills {
+    pub claim: Option<FillId>,
+    pub own: Option<FillId>,
+    /// Of this group's own, the last with lots of an ask that may rest.
+    pub own_with_asks: Option<FillId>,
 }
 
 /// A fence stands in the queue too, so that no end passes an entry that came before its answer.
@@ -87,8 +97,8 @@ impl Queued {
 impl Partner {
     pub fn kept(&mut self, market: MarketId) -> &mut Kept {
         let new = || {
-            let (down, failing, best_ask, moves) = Default::default();
-            Kept { book: Book::new(market), down, failing, best_ask, moves }
+            let (down, failing, last_fills, best_ask, moves) = Default::default();
+            Kept { book: Book::new(market), down, failing, last_fills, best_ask, moves }
         };
         self.books.entry(market).or_insert_with(new)
     }

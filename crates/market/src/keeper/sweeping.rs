@@ -4,6 +4,7 @@
 //! market down, but owes for the time in which it kept others waiting (C6).
 
 use super::BookId;
+use super::partner::LastFills;
 use crate::exchange::Exchange;
 use harbourline_book::Swept as Outcome;
 use harbourline_types::book::{Entry, Move, Reply, Sweeping, SweepingLeg, Swept, Ticket};
@@ -121,7 +122,11 @@ impl Exchange {
         match outcome {
             Outcome::Picked(picks) if !cedes => {
                 part.picked = wanted;
-                let (sender, side) = (part.book.sender, part.side);
+                let (book @ BookId { sender, .. }, side) = (part.book, part.side);
+                let LastFills { claim, own, .. } = self.keeper.kept(book).last_fills;
+                for earlier in claim.into_iter().chain(own) {
+                    self.cx.engine.follow(market, earlier, fill);
+                }
                 let swept =
                     Swept { fill, party: open.legs[0].claimant, picks, own_offers: Vec::new() };
                 match side {

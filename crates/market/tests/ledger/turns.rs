@@ -145,10 +145,9 @@ fn no_order_trades_past_size_whose_fill_then_aborts() {
     }
 }
 
-/// The sender has the last word on a claim, and cannot know that the keeper will give up its own earlier fill.
+/// The sender cannot know that the keeper will give up its own earlier fill.
 #[test]
-#[should_panic(expected = "it passed size that came back")]
-fn known_issue_a_claim_passes_size_whose_fill_the_keeper_then_gives_up() {
+fn no_claim_passes_size_whose_fill_the_keeper_then_gives_up() {
     let mut s = Script::new(2, 4);
     let bid = s.rest(0, buy(100, 1));
     s.rest(0, sell(101, 1));
@@ -161,6 +160,41 @@ fn known_issue_a_claim_passes_size_whose_fill_the_keeper_then_gives_up() {
     s.deaf.clear();
     s.finish();
     assert_ne!(prices(&s, later), [101], "it passed size that came back");
+}
+
+#[test]
+fn nor_does_a_sweep_that_a_third_group_has_opened() {
+    let mut s = Script::new(3, 3);
+    for limit in [buy(100, 1), buy(99, 1), on(1, sell(50, 1))] {
+        s.rest(0, limit);
+    }
+    s.apart.insert((BASE, QUOTE));
+    s.place(1, sell(100, 1), Ioc);
+    s.run_for(1_900);
+    let sweep = s.sweep(2, &[(on(1, buy(50, 1)), &[]), (sell(99, 1), &[])]);
+    assert_eq!(sweep.group, GroupId(2));
+    s.run_for(120);
+    s.apart.clear();
+    s.run_for(5_000);
+    s.finish();
+    assert!(!prices(&s, sweep).contains(&99), "it passed size that came back");
+}
+
+/// The first bid's claim would hold all of its lots while it followed the edit's fill.
+#[test]
+fn a_bid_that_takes_behind_a_keepers_fill_can_be_sold_to_at_once() {
+    let mut s = Script::new(2, 4);
+    s.rest(0, sell(100, 2));
+    let old = s.rest(1, buy(90, 1));
+    s.run_for(100);
+    s.conditions.delay_ms = (50, 50);
+    s.order(1, Order { replaces: Some(old), ..Order::new(buy(100, 1), Gtc) });
+    s.run_for(10);
+    s.place(2, buy(100, 3), Gtc);
+    s.run_for(70);
+    let sale = s.place(3, sell(100, 2), Ioc);
+    assert_eq!(s.outcome(sale), Ok(2));
+    s.finish();
 }
 
 /// A request has a post-only bid for `lots` that crosses, and then an ioc. Another's ioc follows at once.
