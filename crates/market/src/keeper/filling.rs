@@ -11,8 +11,8 @@ use harbourline_types::book::{
     Ending, Entry, Move, Pick, Picks, Placing, Reply, Ruling, SAVED_AFTER_MS, Ticket,
 };
 use harbourline_types::{
-    ActionId, FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason, Side, TimeInForce,
-    Trade,
+    ActionId, FillId, FillKind, GroupId, Leg, Limit, Lots, Open, Output, Reason, Side, Ticks,
+    TimeInForce, Trade,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -216,16 +216,13 @@ impl Exchange {
         }
     }
 
-    /// Grants the taker's claim, if it has one. That may have gone past asks in this group's own fills (F9).
+    /// Grants the taker's claim, if it has one. It follows this group's own fills, if it may have passed them (F9).
     fn grant_claim(&mut self, book: BookId, picks: &Picks, out: &mut Output) -> Option<FillId> {
         let claim = self.keeper.fills.arrivals.get_mut(&picks.taker)?.take()?;
         let open = self.awaited_claim(claim, &picks.taker)?.clone();
         let kept = self.keeper.kept(book);
         let has_ended = matches!(kept.book.peek(), Some(Ruled(.., Ruling::Ended(_))));
-        let earlier = kept
-            .last_fills
-            .own_with_asks
-            .filter(|it| self.keeper.fills.has_picks(*it, book.sender));
+        let earlier = kept.last_fills.ahead_of_claim(picks.picks[0].price);
         if earlier.is_some() && !has_ended && lots_of(picks) < open.legs[0].limit.lots {
             // A claim holds all of its order until it ends, and the rest may be picked before that.
             self.cx.engine.refuse(claim, Reason::NotEnoughOffered, out);
@@ -244,7 +241,7 @@ impl Exchange {
         };
         let trades = picks.picks.iter().zip(self.escrows_of(picks)?).map(trade).collect();
         self.reserve_all((claim, &open), picks, out);
-        self.keeper.kept(book).last_fills.claim = Some(claim);
+        self.keeper.kept(book).last_fills.note_claim(claim);
         earlier.inspect(|earlier| self.cx.engine.follow(book.market, *earlier, claim));
         self.cx.grant(claim, trades, out);
         Some(claim)
@@ -278,11 +275,9 @@ impl Exchange {
         let has_asks = matches!(escrows[0].tif, TimeInForce::Gtc | TimeInForce::PostOnly);
         let open = Arc::new(Open::new(kind, escrows.into_iter().map(leg).collect()));
         let fill = self.cx.engine.open(open.clone(), out)?;
-        let last = &mut self.keeper.kept(book).last_fills;
-        match picks.picks.is_empty() {
-            true => self.cx.engine.note_no_picks(fill),
-            false if has_asks => (last.own, last.own_with_asks) = (Some(fill), Some(fill)),
-            false => last.own = Some(fill),
+        match picks.picks.first().map(|best| if has_asks { Ticks::MAX } else { best.price }) {
+            Some(reach) => self.keeper.kept(book).last_fills.note_own(fill, reach),
+            None => self.cx.engine.note_no_picks(fill),
         }
         self.reserve_all((fill, &open), picks, out);
         self.keeper.partner(book.sender).reply(Reply::Picked(fill, picks.clone()));
@@ -382,6 +377,9 @@ impl Exchange {
         let Some(picks) = self.keeper.fills.open.remove(&(fill, with)) else { return };
         let (book, settled) =
             (BookId { sender: with, market: picks.market }, settled_of(&picks, trades));
+        if !picks.picks.is_empty() {
+            self.keeper.kept(book).last_fills.note_end(fill);
+        }
         if settled != picks.picks {
             // A false bid that crosses would be picked again at once, and keep that ask in a fill for good.
             let partner = self.keeper.partner(with);

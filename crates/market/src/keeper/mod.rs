@@ -6,6 +6,7 @@
 
 mod feeding;
 mod filling;
+mod following;
 mod partner;
 mod questions;
 pub mod saving;

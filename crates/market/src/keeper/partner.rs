@@ -1,5 +1,6 @@
 //! All that a keeper has for one sender: their books, and the one queue that feeds those (D24).
 
+use super::following::LastFills;
 use super::questions::Questions;
 use super::saving::{with_no_orders, without_orders};
 use harbourline_book::Book;
@@ -49,15 +50,6 @@ pub struct Kept {
     /// This commit's.
     #[serde(skip)]
     pub moves: Vec<Move>,
-}
-
-/// The last fills of each kind to have had picks of one book. Those of one kind end in their order (F9).
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct LastFills {
-    pub claim: Option<FillId>,
-    pub own: Option<FillId>,
-    /// Of this group's own, the last with lots of an ask that may rest.
-    pub own_with_asks: Option<FillId>,
 }
 
 /// A fence stands in the queue too, so that no end passes an entry that came before its answer.

@@ -4,7 +4,6 @@
 //! market down, but owes for the time in which it kept others waiting (C6).
 
 use super::BookId;
-use super::partner::LastFills;
 use crate::exchange::Exchange;
 use harbourline_book::Swept as Outcome;
 use harbourline_types::book::{Entry, Move, Reply, Sweeping, SweepingLeg, Swept, Ticket};
@@ -123,8 +122,7 @@ impl Exchange {
             Outcome::Picked(picks) if !cedes => {
                 part.picked = wanted;
                 let (book @ BookId { sender, .. }, side) = (part.book, part.side);
-                let LastFills { claim, own, .. } = self.keeper.kept(book).last_fills;
-                for earlier in claim.into_iter().chain(own) {
+                for earlier in self.keeper.kept(book).last_fills.ahead_of_sweep() {
                     self.cx.engine.follow(market, earlier, fill);
                 }
                 let swept =

@@ -6,7 +6,7 @@ use crate::check::calm::Troubles;
 use crate::check::reads::Heights;
 use crate::check::view::{Act, View};
 use crate::check::{Tally, require};
-use crate::entries::{Entry, Move, Pick};
+use crate::entries::{Move, Pick};
 use crate::wire::{Id, Limit, Reason, Record, Side};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -62,7 +62,7 @@ fn cuts_and_pauses_cost_no_order_its_price_or_turn() {
 #[test]
 fn the_hardest_races_with_faults_are_explained() {
     let turns = [1_001_031, 1_006_028, 2_000_817, 2_001_800, 2_005_334, 2_014_472, 2_071_688];
-    let fills = [1_006_142, 2_007_326, 2_007_528, 2_014_141, 2_014_394, 2_094_390];
+    let fills = [1_006_142, 2_007_326, 2_007_528, 2_014_141, 2_014_394, 2_033_338, 2_094_390];
     for seed in turns.into_iter().chain(fills) {
         assert!(judge(Kind::Troubled, seed).is_some(), "race {seed}");
     }
