@@ -1,9 +1,13 @@
 # A seller that loses a race can prove nothing
 
-**Open.** It came with the one book. A tester found it with `liars7-losing-seller-has-no-proof`, which still fails on format 8.
+**Fixed.** It came with the one book. A tester found it with `liars7-losing-seller-has-no-proof`.
 
-**How it shows.** Two traders race to sell to one bid, with 40 ms between the groups. The loser's `prove claims` says that there is no record that its order claimed the offer. A losing buyer gets its proof.
+**How it showed.** Two traders race to sell to one bid, with 40 ms between the groups. The loser's `prove claims` said that there was no record that its order claimed the offer. A losing buyer got its proof.
 
-**Cause.** `attempts_in` in `verify/src/proof/claims.rs` knows an attempt only by its fill's `Open`. A sale that picks nothing opens no fill, so nothing that its owner may read ties it to the bid. No fix was tried.
+**Cause.** A proof knew an attempt only by its fill's `Open`, and a sale that picks nothing opens no fill.
 
-**Test.** None. In one room the loser gets its proof, both from one batch and from two clients. So a test on peers would depend on timing, and the ledger's rig would be the place for one.
+**Fix.** Such a sale is shown by its signed request, its receipt and its answer. That needs nothing new in history, so it works for format 7 too. To open an empty fill for each loser would have cost it a round trip.
+
+**Cost.** Its row has no fill, and its time is by the other group's clock. So the proof shows that the sale got nothing and who had the bid, but not their order in the book. Only the keeper's own records have that.
+
+**Test.** `a_loser_can_prove_which_claim_beat_it`, in `market`.

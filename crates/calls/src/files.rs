@@ -302,7 +302,7 @@ pub async fn prove(cx: &Context, query: ProofQuery) -> Result<Proof> {
         let amount = units.as_ref().zip(lots).map(|(units, lots)| units.size.format(lots));
         Claim {
             place: it.value.place,
-            fill: it.value.fill.to_string(),
+            fill: it.value.fill.map(|fill| fill.to_string()).unwrap_or_default(),
             time: it.time,
             result,
             amount,
@@ -314,7 +314,7 @@ pub async fn prove(cx: &Context, query: ProofQuery) -> Result<Proof> {
         own_trades: own.collect::<Result<_>>()?,
         tape,
         claims: shown.collect(),
-        claimants_fills: texts(theirs.map(|it| it.value.fill)),
+        claimants_fills: texts(theirs.filter_map(|it| it.value.fill)),
         open_at: matches!(finding.end.value, End::Open(_)).then_some(finding.end.time),
         in_doubt: texts(&finding.in_doubt),
         file: text,

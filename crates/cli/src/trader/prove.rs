@@ -82,7 +82,8 @@ pub fn claim(names: &mut Names, market: Option<MarketId>, claim: &Dated<Claim>) 
         Served::Elsewhere(lots) => format!("granted {} of other offers", names.size(market, lots)),
     };
     let place = claim.value.place.map(|place| place.to_string()).unwrap_or_default();
-    [place, time_text(claim.time), claim.value.fill.to_string(), result]
+    let fill = claim.value.fill.map(|fill| fill.to_string()).unwrap_or_default();
+    [place, time_text(claim.time), fill, result]
 }
 
 fn claims(names: &mut Names, market: Option<MarketId>, claims: &[Dated<Claim>]) -> Report {

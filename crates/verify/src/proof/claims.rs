@@ -2,10 +2,11 @@
 
 use super::life::{Life, Records, opened_for, records_of};
 use super::{Dated, Detail, ProofError, Question, Verdict};
-use crate::Evidence;
+use crate::facts::Told;
+use crate::{Evidence, Signed};
 use harbourline_types::{
-    ActionId, ClaimResult, Claimed, FillId, Leg, Limit, Lots, Party, Reason, Record, RecordRef,
-    Step, Trade,
+    Action, ActionId, ClaimResult, Claimed, FillId, Leg, Limit, Lots, Party, Reason, Record,
+    RecordRef, Side, Step, Trade,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Claim {
     /// `None` for a claim that never got a place on this offer.
     pub place: Option<u32>,
-    pub fill: FillId,
+    /// `None` for a sale that its book had nothing for.
+    pub fill: Option<FillId>,
     /// The claiming orders that traded or are asked about. Only a match has several.
     pub claimants: Vec<ActionId>,
     pub result: Served,
@@ -39,7 +41,7 @@ impl From<&Claimed> for Claim {
             ClaimResult::Reserved(lots) => Served::Reserved(lots),
             ClaimResult::Refused(reason) => Served::Refused(reason),
         };
-        Claim { place: Some(place), fill, claimants: Vec::new(), result, traded: 0 }
+        Claim { place: Some(place), fill: Some(fill), claimants: Vec::new(), result, traded: 0 }
     }
 }
 
@@ -62,7 +64,7 @@ pub(super) fn of(
     let mut claims = Vec::new();
     for record in recorded {
         let mut claim = Claim::from(record.value);
-        if let Some((claimants, left)) = settled.get_mut(&claim.fill) {
+        if let Some((claimants, left)) = settled.get_mut(&record.value.fill) {
             claim.claimants.clone_from(claimants);
             if let Served::Reserved(lots) = claim.result {
                 claim.traded = lots.min(*left);
@@ -89,7 +91,12 @@ pub(super) fn of(
             places.extend(mark_from_tape(of_claimant, (claimant, limit), &mut claims));
         }
         claims.sort_by_key(|claim| claim.at);
-        let is_found = claims.iter().any(|claim| claim.value.claimants.contains(&claimant));
+        let mut is_found = claims.iter().any(|claim| claim.value.claimants.contains(&claimant));
+        if !is_found && let Some((sale, used)) = sale_of_nothing(of_claimant, claimant, offer) {
+            claims.push(sale);
+            places.extend(used);
+            is_found = true;
+        }
         let is_seen = life.owner.is_some()
             || of_claimant
                 .iter()
@@ -125,11 +132,39 @@ fn mark_from_tape(
         fills.extend(own.filter_map(|entry| entry.trade).map(|trade| (trade.fill, record.at)));
     }
     let mark = |claim: &mut Dated<Claim>| {
-        let at = *fills.get(&claim.value.fill)?;
+        let at = *fills.get(&claim.value.fill?)?;
         claim.value.claimants.push(claimant);
         Some(at)
     };
     claims.iter_mut().filter_map(mark).collect()
+}
+
+/// A sale opens no fill unless its book picks something (D5). So only its request, its receipt and its answer show
+/// that it asked for a bid, and got nothing. Returns the first two as well.
+fn sale_of_nothing(
+    records: &Records,
+    claimant: ActionId,
+    (offer, limit): (ActionId, Limit),
+) -> Option<(Dated<Claim>, [RecordRef; 2])> {
+    let own = || records.iter().filter(|it| it.value.subject() == Some(claimant));
+    let receipt = own().find(|it| matches!(it.value, Record::Escrowed(it) if it.amount > 0))?;
+    let answer = own().find_map(|it| match it.value {
+        Record::Refused { reason, .. } => Some(it.with(Served::Refused(*reason))),
+        Record::Completed(done) if done.filled == 0 => Some(it.with(Served::Elsewhere(0))),
+        _ => None,
+    })?;
+    let Dated { at, time, value: record } = *receipt;
+    let told = Told { at, record, time, fills: Vec::new(), effects: None };
+    let signed =
+        records.iter().find_map(|it| Some(it.with(Signed::admitted(it.at, it.value, &told)?)))?;
+    let wanted = match signed.value.action {
+        Action::Place(order) => order.limit,
+        Action::Take { limit, offer: named, .. } if named == offer => limit,
+        _ => return None,
+    };
+    let (claimants, result) = (vec![claimant], answer.value);
+    let sale = answer.with(Claim { place: None, fill: None, claimants, result, traded: 0 });
+    (wanted.side == Side::Sell && reaches(&wanted, &limit)).then_some((sale, [signed.at, at]))
 }
 
 fn reaches(wanted: &Limit, offer: &Limit) -> bool {
@@ -206,7 +241,7 @@ impl Attempt {
             opened_at,
             has_other_claimants,
         } = self;
-        let own = || claims.iter().filter(|claim| claim.value.fill == fill);
+        let own = || claims.iter().filter(|claim| claim.value.fill == Some(fill));
         let is_reserved = own().any(|claim| matches!(claim.value.result, Served::Reserved(_)));
         let mut used = vec![opened_at];
         if own().next().is_none() || has_other_claimants && is_reserved {
@@ -225,7 +260,7 @@ impl Attempt {
                 }
             };
             if let Some(result) = result {
-                let claimants = vec![claimant];
+                let (fill, claimants) = (Some(fill), vec![claimant]);
                 claims.push(answer.with(Claim { place: None, fill, claimants, result, traded: 0 }));
                 return Ok(used);
             } else if !is_reserved {
@@ -233,7 +268,7 @@ impl Attempt {
             }
         }
         let unmarked = |claim: &&mut Dated<Claim>| {
-            claim.value.fill == fill && !claim.value.claimants.contains(&claimant)
+            claim.value.fill == Some(fill) && !claim.value.claimants.contains(&claimant)
         };
         claims.iter_mut().filter(unmarked).for_each(|claim| claim.value.claimants.push(claimant));
         Ok(used)

@@ -186,7 +186,10 @@ impl Finding {
         places.extend(picks.values().flatten().map(|pick| pick.at));
         let holds = holds && picks.values().flatten().all(|pick| Some(pick.time) < expiry);
         let is_opening = |it: &Dated<&Record>| {
-            question.claimant.is_some_and(|claimant| opened_for(it.value, claimant).is_some())
+            question.claimant.is_some_and(|claimant| {
+                opened_for(it.value, claimant).is_some()
+                    || matches!(it.value, Record::Escrowed(it) if it.id == claimant)
+            })
         };
         let names_claimant = of_claimant.iter().any(|it| is_opening(it) && places.contains(&it.at));
         let end_read = life.records.iter().find(|it| it.at == life.end.at);

@@ -1,8 +1,10 @@
 //! D4: the losers of a race are told that an offer is gone only once it is.
 
+use super::client::Client;
 use crate::one_book::script;
 use crate::script::*;
 use harbourline_types::*;
+use harbourline_verify::proof::{Detail, Kind, Question};
 
 /// The offer and the order that takes it, for an ask and for a bid.
 fn sides() -> [(Limit, Limit); 2] {
@@ -96,4 +98,26 @@ fn a_loser_is_contended_if_the_winners_fill_aborts() {
     };
     assert_eq!(race(false), (Err(Reason::OfferGone), 1));
     assert_eq!(race(true), (Err(Reason::Contended), 0));
+}
+
+#[test]
+fn a_loser_can_prove_which_claim_beat_it() {
+    for (offered, wanted) in sides() {
+        let mut s = script(2, 5);
+        // The groups have just heard from each other, so no sale asks the sender for what its book lacks.
+        let probe = s.rest(0, sell(500, 1));
+        s.cancel(0, probe);
+        let order = s.rest(0, offered);
+        s.place(1, wanted, Ioc);
+        let losers = [s.take(2, wanted, order), s.place(3, wanted, Ioc), s.place(4, wanted, Fok)];
+        s.finish();
+        for loser in losers {
+            let question = Question { kind: Kind::Claims, order, claimant: Some(loser) };
+            let proof = Client::of(&s).saved(question, |_| true);
+            let Detail::Claims(claims) = &proof.detail else { unreachable!() };
+            let rows = claims.iter().map(|it| (it.value.traded, it.value.claimants == [loser]));
+            assert_eq!(Vec::from_iter(rows), [(1, false), (0, true)], "{wanted:?}");
+            assert!(proof.holds && proof.names_claimant);
+        }
+    }
 }
