@@ -48,7 +48,9 @@ It found these, beside what was known:
 
 ## What is left
 
-The test lets a race go unexplained only if the keeper's own moves show one of these:
+[1901](1901-no-turn-ahead-of-a-trade.md) and [1902](1902-claims-follow-the-keepers-fills.md) have since dealt with these, and the test excuses nothing.
+
+The test let a race go unexplained only if the keeper's own moves show one of these:
 
 1. A claim settled past a keeper's fill that then failed ([1721](1721-later-fills-fail-too.md#what-is-left)).
 2. A bid was on its way in a cut, and a sale settled meanwhile. The book then goes down, and the bid has its date, so that it is ahead of an ask which was ahead of that sale. No answered order is passed, but no single order of the three explains it. To date such a bid by its answer would let any member get in ahead of it for 2 s.

@@ -21,6 +21,8 @@ Nothing until a fill fails for a fault. Then all the fills that are under way in
 
 ## What is left
 
+[1902](1902-claims-follow-the-keepers-fills.md) has since built the first option below, and measured the second.
+
 A claim's last word is the sender's, and the keeper has said Ready with its grant. So the keeper cannot take a claim back when it gives up an earlier fill of its own. It takes a cut that loses the keeper's fill and spares the claim.
 
 A sender that finds its keeper silent now gives up its claims at once, and not each at its deadline. That took the judge's races that only a known issue explains from 11 of 6,000 to 6. What is left is a cut that heals between the two groups' deadlines, or that begins within a hop of the claim.

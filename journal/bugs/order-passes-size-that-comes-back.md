@@ -8,6 +8,8 @@
 
 **Fix.** [Later fills fail with the one that they may have passed](../1721-later-fills-fail-too.md), which costs nothing until one fails. A sender refuses a sale's picks rather than leave out a bid that stays.
 
-**What is open.** The sender has the last word on a claim, and the keeper on the fills that it opens. So a purchase can still settle past the lots of a keeper's fill that is then given up. So can a sweep that a third group has opened. An ioc can also get nothing while such lots are out.
+The sender has the last word on a claim, so a purchase could still settle past a fill that the keeper then gave up. So could a sweep that a third group had opened. [They now follow that fill](../1902-claims-follow-the-keepers-fills.md), which adds 38 ms to a taker's typical wait under the peak load.
 
-**Tests.** In `market`: `no_order_trades_past_size_whose_fill_then_aborts`, and as an expected failure `known_issue_a_claim_passes_size_whose_fill_the_keeper_then_gives_up`.
+**What is open.** An ioc that finds nothing while such lots are out is answered at once, and gives no reason. It has no fill that could fail.
+
+**Tests.** In `market`: `no_order_trades_past_size_whose_fill_then_aborts`, `no_claim_passes_size_whose_fill_the_keeper_then_gives_up` and `nor_does_a_sweep_that_a_third_group_has_opened`.

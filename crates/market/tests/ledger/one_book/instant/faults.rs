@@ -1,4 +1,4 @@
-//! One cut or pause between a market's two groups, and the times around it at which races are closest.
+//! One cut, pause or spell of slowness between a market's two groups, and the times around it at which races are closest.
 
 use crate::script::*;
 use harbourline_commit::limits::UNREACHABLE_MS;
@@ -14,12 +14,15 @@ enum Harm {
     Cut,
     Deaf(GroupId),
     Paused(GroupId),
+    /// Each trip takes up to so long, as in a surge.
+    Slow(Millis),
 }
 
 pub struct Fault {
     harm: Harm,
     from: Millis,
     until: Millis,
+    usual_delay_ms: (Millis, Millis),
 }
 
 impl Fault {
@@ -29,7 +32,12 @@ impl Fault {
         let harm = *[Harm::Cut, Harm::Deaf(group), Harm::Paused(group)].choose(&mut s.rng).unwrap();
         let from = s.now + NEAR_MS + [0, 2_500].choose(&mut s.rng).unwrap();
         let lengths = [100..2_000, 1_900..2_600, 2_000..6_000].choose(&mut s.rng).unwrap().clone();
-        Fault { harm, from, until: from + s.rng.random_range(lengths) }
+        let until = from + s.rng.random_range(lengths);
+        Fault { harm, from, until, usual_delay_ms: s.conditions.delay_ms }
+    }
+
+    pub fn draw_slowness(s: &mut Script) -> Fault {
+        Fault { harm: Harm::Slow(s.rng.random_range(300..4_000)), ..Fault::draw(s) }
     }
 
     pub fn any_time(&self, s: &mut Script) -> Millis {
@@ -42,16 +50,18 @@ impl Fault {
         s.run_until(time.min(self.from));
         if (self.from..self.until).contains(&s.now) {
             match self.harm {
-                Harm::Cut => s.cut.insert(BASE),
-                Harm::Deaf(group) => s.deaf.insert(group),
-                Harm::Paused(group) => s.paused.insert(group),
-            };
+                Harm::Cut => _ = s.cut.insert(BASE),
+                Harm::Deaf(group) => _ = s.deaf.insert(group),
+                Harm::Paused(group) => _ = s.paused.insert(group),
+                Harm::Slow(most) => s.conditions.delay_ms = (most / 2, most),
+            }
             s.run_until(time.min(self.until));
         }
         if s.now >= self.until {
             s.cut.clear();
             s.deaf.clear();
             s.paused.clear();
+            s.conditions.delay_ms = self.usual_delay_ms;
             s.run_until(time);
         }
     }

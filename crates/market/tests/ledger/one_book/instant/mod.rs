@@ -58,6 +58,11 @@ fn cuts_and_pauses_cost_no_order_its_price_or_turn() {
     assert_explained(Kind::Troubled);
 }
 
+#[test]
+fn nor_do_the_slow_trips_of_a_surge() {
+    assert_explained(Kind::Slowed);
+}
+
 /// Each has shown an order with the wrong turn in a cross, or a fill that went past lots which came back.
 #[test]
 fn the_hardest_races_with_faults_are_explained() {

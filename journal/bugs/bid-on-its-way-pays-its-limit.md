@@ -1,0 +1,13 @@
+# A bid that was on its way in a cut pays its own limit
+
+**Fixed.** [The judge of races](../1720-turns-through-an-outage.md#the-judge) found it in about 1 of 1,500 with a cut.
+
+**How it showed.** A bid at 101 was sent as a cut began. An ask at 99 came to rest, and a later sale traded at 98, or found nothing. The bid then arrived with its date, so the ask took it at 101. No order of the three explains that.
+
+**Cause.** A late bid had the turn of its escrow, though the book had run without it since.
+
+**Fix.** [It goes behind what the book has run](../1901-no-turn-ahead-of-a-trade.md), as far as it cannot yet have been answered.
+
+**Cost.** A post-only bid in that position now ends as `would_take`, where the ask would have filled it.
+
+**Tests.** `a_bid_on_its_way_goes_behind_what_has_run_unless_it_may_have_had_its_answer` in `book`, and `the_hardest_races_with_faults_are_explained` in `market`.
