@@ -4,7 +4,7 @@
 
 ## The problem
 
-A keeper has the last word on the fills that it opens, and a sender on its claims. So [a purchase could settle past lots that then came back](bugs/order-passes-size-that-comes-back.md). After [1901](1901-no-turn-ahead-of-a-trade.md) that was all that the judge could not explain, in about 1 race of 2,500 with a cut.
+A keeper has the last word on the fills that it opens, and a sender on its claims. So [a purchase could settle past lots that then came back](bugs/order-passes-size-that-comes-back.md). After [1901](1901-no-turn-ahead-of-a-trade.md) that was all that the judge could not explain, in about 1 race of 2,700 with a cut.
 
 It cannot be mended afterwards. Once the keeper has said Ready, the sender may hold the claim's certificate. The earlier fill cannot be kept open for its grant either, or a cut would lock its funds past 10 s. So one of the two must wait for the other.
 
@@ -28,7 +28,7 @@ The rows that leave out sales are not right: races 2,014,394 and 2,014,782 pass 
 
 ## What failed
 
-- **A claim holds all of its order.** A gtc that rested in part was sold to while its claim was held back, and the sender refused those picks. With no fault, 708 takers of 55,420 were then `contended`. Such a claim now becomes a fill of the keeper's, which happened to 33.
+- **A claim holds all of its order.** A gtc that rested in part was sold to while its claim was held back, and the sender refused those picks. With no fault, 708 takers of 55,420 were then `contended`. Such a claim now becomes a fill of the keeper's, which added 33 fills.
 - **Only a fault failed later fills.** But lots also come back when the sender refuses or leaves out a pick, as for a bid that it has ended alone. Any fill that comes back short now counts.
 - **Only asks were thought to matter to a claim.** In 2 races of 26,000 an ask rested across bids that a failing sale held, and a claim took it. So a claim also follows a sale whose bids cross its asks.
 

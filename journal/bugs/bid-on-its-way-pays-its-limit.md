@@ -1,6 +1,6 @@
 # A bid that was on its way in a cut pays its own limit
 
-**Fixed.** [The judge of races](../1720-turns-through-an-outage.md#the-judge) found it in about 1 of 1,500 with a cut.
+**Fixed.** [The judge of races](../1720-turns-through-an-outage.md#the-judge) found it in about 1 of 1,200 with a cut.
 
 **How it showed.** A bid at 101 was sent as a cut began. An ask at 99 came to rest, and a later sale traded at 98, or found nothing. The bid then arrived with its date, so the ask took it at 101. No order of the three explains that.
 
