@@ -1,6 +1,6 @@
 # No turn ahead of a trade
 
-**Decided.** An order that comes to rest in an outage counts from its date, but from no earlier than the last entry that its book ran while up. For a bid that was on its way, that moves it by 2 s at most ([D16](../docs/protocol/book.md#d16-lots-that-come-back)).
+**Decided.** An order that comes to rest in an outage counts from its date, but from no earlier than what it would have changed. An ask goes behind all that its book ran while up. A bid that was on its way goes behind the last trade or try for one, which moves it by 2 s at most ([D16](../docs/protocol/book.md#d16-lots-that-come-back)).
 
 ## The problem
 
@@ -15,7 +15,8 @@ An order may take effect at any time up to its answer. A bid that has been sent 
 | Give up the keeper's open fills when a late bid comes (reasoned) | It refuses sales that were sound, and cannot take back the answer of an ioc that found nothing. |
 | Give every order the time of its answer (reasoned) | The shortest rule. But an edit would lose the turn of its arrival, and an upgrade the order of a cross that it carries. |
 | Decide the turns when the book comes up, by which sales have settled (reasoned) | Exact, but the book, the audit and the checker would each need the outcome of fills with no picks. |
-| **Go behind what has run, but not past the earliest answer** | Chosen. |
+| Go behind all that has run, but not past the earliest answer | Built first, and the judge was content. But a bid then lost its turn to asks that had only come to rest, which `a_match_gives_an_offer_to_the_first_order_that_crossed_it` rightly refused. |
+| **A bid goes only behind picks, and orders that cannot rest** | Chosen. |
 
 An unsent bid is answered at once, so it must keep its date. The sender already says in its stream that it is alone, ahead of all such bids. The keeper now passes that to its books, as the move `Heard(0)`.
 
@@ -26,8 +27,8 @@ The rule for an order that had yielded (D8) is gone, since this covers it.
 | The book | Races with no explanation |
 |---|---|
 | Before | 14 of 12,000 |
-| With this, on the same seeds | 3 |
-| With this, on 12,000 others | 6 |
+| With the first form, on the same seeds | 3 |
+| With that, on 12,000 others | 6 |
 
 All nine had [another cause](1902-claims-follow-the-keepers-fills.md).
 

@@ -6,8 +6,8 @@
 
 **Cause.** A late bid had the turn of its escrow, though the book had run without it since.
 
-**Fix.** [It goes behind what the book has run](../1901-no-turn-ahead-of-a-trade.md), as far as it cannot yet have been answered.
+**Fix.** [It goes behind the last sale that missed it](../1901-no-turn-ahead-of-a-trade.md), as far as it cannot yet have been answered.
 
 **Cost.** A post-only bid in that position now ends as `would_take`, where the ask would have filled it.
 
-**Tests.** `a_bid_on_its_way_goes_behind_what_has_run_unless_it_may_have_had_its_answer` in `book`, and `the_hardest_races_with_faults_are_explained` in `market`.
+**Tests.** `a_bid_on_its_way_goes_behind_a_sale_that_missed_it_unless_it_may_have_had_its_answer` in `book`, and `the_hardest_races_with_faults_are_explained` in `market`.

@@ -156,9 +156,11 @@ impl Book {
         let is_barred = finds_no_room || turn == Turn::Lost;
         self.state.events.extend(is_barred.then_some(Event::Barred(ticket)));
         self.emit(Event::Released(ticket));
-        let may_rest = entry.placing().is_some_and(|new| Order::new(new, 0, 0).rests());
-        if ticket.side == Side::Buy && may_rest && self.state.down.is_none() {
-            self.state.turns.note_bid(came_at);
+        let new = entry.placing().filter(|_| self.state.down.is_none());
+        match new.map(|new| Order::new(new, 0, 0).rests()) {
+            Some(false) => self.state.turns.note_trade(self.state.now),
+            Some(true) if ticket.side == Side::Buy => self.state.turns.note_bid(came_at),
+            _ => {}
         }
         match &entry {
             Entry::Place { order, .. } if is_barred || veto.is_some() => {

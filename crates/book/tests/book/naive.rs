@@ -62,6 +62,7 @@ pub struct Naive {
     arrivals: u64,
     last_bid_at: Millis,
     ran_at: Millis,
+    traded_at: Millis,
     pub is_sender_alone: bool,
     expected: VecDeque<Event>,
     pub now: Millis,
@@ -103,7 +104,7 @@ impl Naive {
         } else if order.limit.side == Side::Sell {
             return date.max(self.ran_at).min(self.now);
         } else if !self.is_sender_alone {
-            self.last_bid_at = self.last_bid_at.max(self.ran_at.min(date + SAVED_AFTER_MS));
+            self.last_bid_at = self.last_bid_at.max(self.traded_at.min(date + SAVED_AFTER_MS));
         }
         date.max(self.last_bid_at).min(self.now)
     }
@@ -662,8 +663,18 @@ impl Naive {
     /// Judges all that a book has done in one call.
     pub fn follow(&mut self, events: &[Event]) {
         for event in events {
-            if *event == Event::Up || matches!(event, Event::Released(_)) && self.down.is_none() {
-                self.ran_at = self.now;
+            match event {
+                Event::Picked(_) => self.traded_at = self.now,
+                Event::Released(ticket) if self.down.is_none() => {
+                    let entry = &self.waiters.iter().find(|it| it.ticket == *ticket).unwrap().entry;
+                    if matches!(entry, Entry::Sweep(_))
+                        || entry.placing().is_some_and(|it| !rests(it))
+                    {
+                        self.traded_at = self.now;
+                    }
+                    self.ran_at = self.now;
+                }
+                _ => {}
             }
             let of = |ticket: &Ticket| {
                 self.waiters.iter().position(|waiter| waiter.ticket == *ticket).unwrap()

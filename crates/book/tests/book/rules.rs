@@ -489,11 +489,12 @@ fn an_order_that_waits_as_its_book_goes_down_has_no_turn_ahead_of_a_trade() {
 }
 
 #[test]
-fn a_bid_on_its_way_goes_behind_what_has_run_unless_it_may_have_had_its_answer() {
+fn a_bid_on_its_way_goes_behind_a_sale_that_missed_it_unless_it_may_have_had_its_answer() {
     for (is_alone, asked_at, taker) in [(false, 1_500, 2), (false, 2_500, 1), (true, 1_500, 1)] {
         let mut rig = Rig::new();
         rig.now = asked_at;
         rig.place(order(1, 1, (Sell, 99, 1)));
+        rig.place(ioc(3, 3, (Sell, 99, 1)));
         rig.now = 3_000;
         rig.call(|book, now| book.set_down(Some(Reason::GroupUnreachable), now));
         is_alone.then(|| rig.call(|book, _| book.hear(Entries::ALONE)));

@@ -16,10 +16,12 @@ pub struct Matching {
     /// Why nothing is picked.
     pub down: Option<Reason>,
     pub now: Millis,
-    /// When the book last came up, or ran an entry while it was up. No ask that rests later counts as earlier (D16).
+    /// When the book last ran an entry while it was up. No ask that rests later counts as earlier (D16).
     pub ran_at: Millis,
     /// The same for bids.
     pub last_bid_at: Millis,
+    /// When it last picked, or ran a sweep or an order that cannot rest.
+    pub traded_at: Millis,
     pub is_sender_alone: bool,
     /// The order that has taken effect, while it has more to take.
     taker: Option<Offer>,
@@ -211,11 +213,11 @@ impl Matching {
         }
     }
 
-    /// A bid that was on its way goes behind what has run, but no further than it can have been answered (D16).
+    /// A bid that was on its way goes behind the last trade, but no further than it can have been answered (D16).
     fn turn_in_outage(&mut self, order: &Offer) -> Millis {
         if order.side() == Side::Buy && !self.is_sender_alone {
             let saved_at = order.since.saturating_add(SAVED_AFTER_MS);
-            self.last_bid_at = self.last_bid_at.max(self.ran_at.min(saved_at));
+            self.last_bid_at = self.last_bid_at.max(self.traded_at.min(saved_at));
         }
         let earliest = if order.side() == Side::Buy { self.last_bid_at } else { self.ran_at };
         order.since.max(earliest).min(self.now)
@@ -270,6 +272,7 @@ impl Matching {
     }
 
     pub fn make(&mut self, taker: ActionId, Pick { maker, lots, .. }: Pick) {
+        self.traded_at = self.now;
         [taker, maker].iter().for_each(|id| self.change(id, |order| order.pick(lots)));
         self.go_on();
     }

@@ -50,15 +50,14 @@ impl Book {
         Moment { heard: self.heard, time: self.matching.now }
     }
 
-    fn note_run(&mut self) {
-        if self.matching.down.is_none() {
-            self.matching.ran_at = self.matching.now;
-        }
-    }
-
     fn take_effect(&mut self, waiter: &Waiter) -> Check {
         let (Ticket { side, number }, book) = (waiter.ticket, &mut self.matching);
         book.in_turn = None;
+        let only_takes = matches!(waiter.entry, Entry::Sweep(_))
+            || waiter.order().is_some_and(|it| !it.may_rest());
+        if only_takes && book.down.is_none() {
+            book.traded_at = book.now;
+        }
         if let Some(order) = waiter.order() {
             let id = order.id();
             require!(book.offers.get(&id).is_none(), AtMostOnce, "{id} enters its book twice");
@@ -129,7 +128,9 @@ impl Rules for Book {
     }
 
     fn release(&mut self, ticket: Ticket) -> Check {
-        self.note_run();
+        if self.matching.down.is_none() {
+            self.matching.ran_at = self.matching.now;
+        }
         let Some(waiter) = self.line.take(ticket) else {
             let goes_on = self.last.as_ref().is_some_and(|last| last.ticket == ticket);
             require!(goes_on, Priority, "{ticket:?} takes effect, but has not arrived");
@@ -213,7 +214,6 @@ impl Rules for Book {
 
     fn set_down(&mut self, why: Option<Reason>) {
         self.matching.down = why;
-        self.note_run();
         self.matching.go_on();
     }
 

@@ -82,7 +82,7 @@ fn take_move<'a>(
     judge: &mut impl FnMut(&Book<'a>, &Happening<'a, '_>),
 ) -> usize {
     let view = book.view;
-    matches!(next, Move::Released(_)).then(|| book.note_run());
+    book.note_run(next, later.first().copied());
     if let Move::Released(ticket) = *next
         && let Some(waiter) = book.waiters.remove(&ticket)
     {

@@ -88,8 +88,9 @@ pub struct Book<'a> {
     pub down: Option<Reason>,
     /// When the last bid came that has run while it was up. None that follows counts as earlier (D16).
     last_bid_at: u64,
-    /// When it last came up, or ran an entry while it was up.
+    /// When it last ran an entry while it was up, and when it last picked or ran one that can only take.
     ran_at: u64,
+    traded_at: u64,
     is_sender_alone: bool,
     /// The last question whose answer the keeper has told it of.
     pub heard: u64,
@@ -166,6 +167,7 @@ impl<'a> Book<'a> {
             down: None,
             last_bid_at: 0,
             ran_at: 0,
+            traded_at: 0,
             is_sender_alone: false,
             heard: 0,
             is_blind: false,
@@ -315,16 +317,30 @@ impl<'a> Book<'a> {
         }
     }
 
-    pub(super) fn note_run(&mut self) {
-        if self.down.is_none() {
-            self.ran_at = self.now.time;
+    /// An entry's picks are taken along with it, so the `next` move counts too.
+    pub(super) fn note_run(&mut self, made: &Move, next: Option<&Move>) {
+        let only_takes = |entry: &Entry| match entry.placing() {
+            Some(order) => !matches!(order.tif, Tif::Gtc | Tif::PostOnly),
+            None => matches!(entry, Entry::Sweep(_)),
+        };
+        let is_pick = |it: &Move| matches!(it, Move::Bound { .. });
+        let ran =
+            if let Move::Released(ticket) = made { Some(self.waiters.get(ticket)) } else { None };
+        if self.down.is_some() {
+            return;
+        } else if is_pick(made)
+            || next.is_some_and(is_pick)
+            || ran.flatten().is_some_and(|it| only_takes(it.entry))
+        {
+            self.traded_at = self.now.time;
         }
+        self.ran_at = ran.map_or(self.ran_at, |_| self.now.time);
     }
 
-    /// No order goes ahead of what has run, but for a bid that may have been answered as saved by then (D16).
+    /// No ask goes ahead of what has run, and no bid of a trade, unless it may have been saved by then (D16).
     fn turn_from(&mut self, side: Side, date: u64) -> u64 {
         if side == Side::Buy && self.down.is_some() && !self.is_sender_alone {
-            self.last_bid_at = self.last_bid_at.max(self.ran_at.min(date + SAVED_AFTER_MS));
+            self.last_bid_at = self.last_bid_at.max(self.traded_at.min(date + SAVED_AFTER_MS));
         }
         let earliest = if side == Side::Buy { self.last_bid_at } else { self.ran_at };
         date.max(earliest).min(self.now.time)
@@ -489,7 +505,7 @@ impl<'a> Book<'a> {
                 self.down = Some(reason);
                 self.waiters.values_mut().for_each(|it| it.was_down = true);
             }
-            Move::Up => (self.down, self.ran_at) = (None, self.now.time),
+            Move::Up => self.down = None,
             Move::Waits { ticket, holds } => self.note_wait(ticket, holds),
             Move::Barred(ticket) => {
                 self.waiters.get_mut(&ticket).into_iter().for_each(|it| it.is_barred = true)
