@@ -314,7 +314,7 @@ fn a_sweep_that_waits_behind_an_older_one_or_too_long_is_caught() {
 }
 
 #[test]
-fn an_order_that_trades_or_rests_past_tied_lots_is_caught_and_so_is_a_sweep_that_pays_more() {
+fn an_order_that_trades_or_rests_past_tied_lots_is_caught_and_so_is_a_sweep_that_does() {
     let past_a_tie = |then: fn(&mut Story), check| {
         let mut story = three_asks(0);
         let ticket = story.enter(Sell, sweep(40, 2, 100, 5));
@@ -328,7 +328,7 @@ fn an_order_that_trades_or_rests_past_tied_lots_is_caught_and_so_is_a_sweep_that
         story.tie(ticket, taken);
     }
     let hiding = |then| past_a_tie(then, "sweeps hide nothing");
-    assert_eq!(hiding(|story| sweeping(story, &[(20, 2, 100)])), "");
+    is_caught(hiding(|story| sweeping(story, &[(20, 2, 100)])), "went past");
     is_caught(hiding(|story| sweeping(story, &[(20, 2, 100), (30, 1, 101)])), "went past");
     is_caught(hiding(|story| _ = story.buy(50, 1, 100, &[(20, 1, 100)])), "went past");
     let rests = |story: &mut Story| {
