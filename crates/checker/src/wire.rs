@@ -215,6 +215,7 @@ formats! {
     pub enum Message {
         Ack, Fill(FillId, Step), Top, Pair, Panel { fill: FillId, parties: Vec<u16>, step: PanelStep }, AskTop, FreshTop,
         Note, Appeals, GiveWay, Outlook, Upgraded, Place, Pins, Listing, Newcomer, Entries(Entries), Replies(Replies), Fired,
+        SentUpTo, Lacking,
     }
     pub enum Step {
         Open(Open), Funded(Digest), Granted(Trades), Refused, Ready(Digest), GiveUp, Concede,

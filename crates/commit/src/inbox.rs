@@ -1,7 +1,7 @@
 //! The receiving end of the stream from one group (R2).
 
 use crate::{
-    limits::{ACK_DELAY_MS, REORDER_BYTES, weight},
+    limits::{ACK_DELAY_MS, REORDER_BYTES, UNREACHABLE_MS, weight},
     world::Origin,
 };
 use harbourline_types::{Extract, Millis};
@@ -16,6 +16,8 @@ pub(crate) struct Inbox {
     ahead: BTreeMap<u64, Extract>,
     bytes: usize,
     ack_at: Option<Millis>,
+    /// The last message that a probe has told of, and when all up to it count as lost.
+    awaited: Option<(u64, Millis)>,
 }
 
 impl Inbox {
@@ -61,6 +63,21 @@ impl Inbox {
         sequence == next
     }
 
+    /// A probe that came `late` may have passed the messages before it, since each member has its own queue. They
+    /// get as long again.
+    pub fn note_sent(&mut self, last: u64, late: Millis, now: Millis) {
+        let due = now + late.min(UNREACHABLE_MS);
+        if self.awaited.is_none_or(|it| it.0 <= self.applied || due < it.1) {
+            self.awaited = Some((last, due));
+        }
+    }
+
+    /// Whether it is time to ask for lost messages.
+    pub fn take_lack(&mut self, now: Millis) -> bool {
+        let over = self.awaited.take_if(|(last, due)| *last <= self.applied || *due <= now);
+        over.is_some_and(|(last, _)| last > self.applied)
+    }
+
     /// Takes the kept record whose turn has come.
     pub fn take_next(&mut self) -> Option<Extract> {
         self.take(self.applied + 1)
@@ -76,7 +93,11 @@ impl Inbox {
         self.applied
     }
 
+    pub fn owes_ack(&self, now: Millis) -> bool {
+        self.ack_at.is_some_and(|at| at <= now)
+    }
+
     pub fn next_timer(&self) -> Option<Millis> {
-        self.ack_at
+        self.ack_at.into_iter().chain(self.awaited.map(|(_, due)| due)).min()
     }
 }

@@ -7,7 +7,7 @@ use harbourline_types::{
 
 /// How long an acknowledgement waits for a message to ride on.
 pub const ACK_DELAY_MS: Millis = 150;
-/// How long a stream goes without progress before its oldest messages are said again.
+/// How long a stream goes without progress before a probe says its oldest messages again.
 pub const RESEND_MS: Millis = 500;
 /// A group that owes an acknowledgement, and has given no new one for this long, is out of reach (F6).
 pub const UNREACHABLE_MS: Millis = 2_000;
@@ -19,9 +19,8 @@ pub const LONGEST_LOCK_MS: Millis = 10_000;
 pub const DISTANCE_AGES_MS: Millis = 1_000;
 /// For this long the quickest acknowledgement stands for a link's round trip, so a hitch does not count.
 pub const TIMED_FOR_MS: Millis = 10_000;
-/// Messages said again while the destination is silent. Each answer allows eight times as many,
-/// or the most if the stream is out of reach.
-pub const PROBE_MESSAGES: usize = 8;
+/// The bytes of the messages in a probe.
+pub const PROBE_BYTES: usize = 2 << 10;
 /// The most messages said again in one commit, to one destination.
 pub const REPAIR_MESSAGES: usize = 8_192;
 /// Bytes in a mark. A larger one is refused. It also caps one repair.

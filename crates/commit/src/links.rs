@@ -51,10 +51,13 @@ impl Link {
                 self.send(to, message, now, out);
             }
         }
-        for (sequence, message) in self.outbox.overdue(now) {
+        for (sequence, message) in self.outbox.overdue(self.held.is_none(), now) {
             self.say(to, sequence, message, out);
         }
-        if self.inbox.next_timer().is_some_and(|at| at <= now) {
+        if self.inbox.take_lack(now) {
+            self.say(to, 0, Message::Lacking, out);
+        }
+        if self.inbox.owes_ack(now) {
             self.say(to, 0, Message::Ack, out);
         }
     }

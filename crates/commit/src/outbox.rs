@@ -1,7 +1,7 @@
 //! The sending end of the stream to one group (R2). All its times are [running times](crate::running).
 
 use crate::limits::{
-    BACKLOG_BYTES, CROWDED_BYTES, FAR_BEHIND_MS, MESSAGE_BYTES, PROBE_MESSAGES, REPAIR_MESSAGES,
+    BACKLOG_BYTES, CROWDED_BYTES, FAR_BEHIND_MS, MESSAGE_BYTES, PROBE_BYTES, REPAIR_MESSAGES,
     RESEND_MS, UNREACHABLE_MS, weight,
 };
 use crate::round_trips::RoundTrips;
@@ -29,13 +29,6 @@ impl Unacked {
     }
 }
 
-/// A batch that was said again.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Repair {
-    last: u64,
-    size: usize,
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outbox {
     acked: u64,
@@ -43,7 +36,11 @@ pub(crate) struct Outbox {
     unacked: VecDeque<Unacked>,
     bytes: usize,
     resend_at: Option<Millis>,
-    repair: Option<Repair>,
+    /// Whether the destination has asked for what it lacks.
+    #[serde(skip)]
+    is_asked: bool,
+    /// What it had at the last repair, and when that repair counts as lost.
+    repaired: (u64, Millis),
     /// When the destination last said anything.
     heard_at: Millis,
     /// When it last acknowledged anything new, or was excused.
@@ -111,32 +108,15 @@ impl Outbox {
             delivered(unacked.message);
         }
         self.acked += count;
-        let Some(oldest) = self.unacked.front() else {
+        if self.unacked.is_empty() {
             self.unacked.shrink_to(REPAIR_MESSAGES);
-            (self.resend_at, self.repair) = (None, None);
-            return;
-        };
-        if now < oldest.sent_at.max(self.back_at) + RESEND_MS {
-            self.repair = None;
         }
-        // A repair that got through is followed at once by a larger one. An acknowledgement that goes
-        // past it is of messages that were only slow, and the next may be too.
-        let mut is_needed = self.repair.is_some_and(|repair| repair.last == self.acked);
-        let is_late = self.lag(now) >= UNREACHABLE_MS;
-        if let Some(repair) = self.repair.as_mut() {
-            if !is_needed {
-                // If only a probe got through, the batch before it was lost.
-                is_needed = self.acked < repair.last && count == PROBE_MESSAGES as u64;
-                *repair = Repair { last: self.acked, size: PROBE_MESSAGES };
-            } else if is_late {
-                repair.size = REPAIR_MESSAGES;
-            }
-        }
-        self.resend_at = Some(if is_needed { now } else { now + RESEND_MS });
+        (self.resend_at, self.is_asked) = (self.unacked.front().map(|_| now + RESEND_MS), false);
     }
 
-    fn repaired(&self) -> Option<Repair> {
-        self.repair.filter(|repair| repair.last <= self.acked)
+    /// The destination lacks messages. If it has no more than at the last repair, that may still be on its way.
+    pub fn ask_for_repair(&mut self, now: Millis) {
+        self.is_asked = self.acked > self.repaired.0 || now >= self.repaired.1;
     }
 
     /// The wait for the next acknowledgement begins anew.
@@ -188,47 +168,48 @@ impl Outbox {
         self.resend_at
     }
 
-    /// The oldest messages that await their acknowledgement, as many as one batch takes.
-    pub fn under_way(&self) -> Vec<(u64, Message)> {
-        let mut bytes = 0;
-        let fits = |it: &&Unacked| {
-            let before = bytes;
-            bytes += it.weight;
-            before < MESSAGE_BYTES
+    /// The oldest messages that await their acknowledgement: the `least`, and up to the `most` that `bytes` hold.
+    fn oldest(&self, (least, most): (usize, usize), bytes: usize) -> Vec<(u64, Message)> {
+        let mut sum = 0;
+        let fits = |(at, it): &(usize, &Unacked)| {
+            sum += it.weight;
+            sum <= bytes || *at < least
         };
-        let batch = self.unacked.iter().take(REPAIR_MESSAGES).take_while(fits);
-        (self.acked + 1..).zip(batch.map(|it| it.message.clone())).collect()
+        let batch = self.unacked.iter().take(most).enumerate().take_while(fits);
+        (self.acked + 1..).zip(batch.map(|(_, it)| it.message.clone())).collect()
     }
 
-    /// The messages to say again now, with their sequence numbers.
-    pub fn overdue(&mut self, now: Millis) -> Vec<(u64, Message)> {
-        if self.resend_at.is_none_or(|at| now < at) {
+    /// As many as one repair takes.
+    pub fn under_way(&self) -> Vec<(u64, Message)> {
+        self.oldest((1, REPAIR_MESSAGES), MESSAGE_BYTES)
+    }
+
+    /// The messages to say again now, with their sequence numbers. Only the destination can tell lost from late,
+    /// so a timer sends no more than a probe. That has a message however large, unless the destination `can_ask`.
+    pub fn overdue(&mut self, can_ask: bool, now: Millis) -> Vec<(u64, Message)> {
+        let is_asked = std::mem::take(&mut self.is_asked);
+        if self.resend_at.is_none_or(|at| now < at && !is_asked) {
             return Vec::new();
         }
-        let size = self.repaired().map_or(PROBE_MESSAGES, |r| (r.size * 8).min(REPAIR_MESSAGES));
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        for (sequence, unacked) in (self.acked + 1..).zip(self.unacked.iter().take(size)) {
-            if bytes >= MESSAGE_BYTES || now < unacked.sent_at + RESEND_MS {
-                break;
-            }
-            bytes += unacked.weight;
-            batch.push((sequence, unacked.message.clone()));
+        self.resend_at = Some(now + RESEND_MS);
+        let late = self.unacked.partition_point(|it| it.sent_at + RESEND_MS <= now);
+        let mut batch = match is_asked {
+            true => self.repair(now),
+            false => self.oldest((usize::from(!can_ask), late), PROBE_BYTES),
+        };
+        if can_ask && batch.len() < late {
+            batch.push((0, Message::SentUpTo(self.acked + late as u64)));
         }
+        batch
+    }
+
+    fn repair(&mut self, now: Millis) -> Vec<(u64, Message)> {
+        let batch = self.under_way();
+        self.repaired = (self.acked, now + self.lag(now).min(UNREACHABLE_MS));
         // A group that has just ended a silence, and now gets all that it lacks, is behind no longer (F6).
-        let is_back = self.repaired().is_some_and(|repair| repair.size == REPAIR_MESSAGES);
-        if is_back
-            && self.round_trips.ended_silence()
-            && batch.len() < size
-            && bytes < MESSAGE_BYTES
-        {
+        if self.round_trips.ended_silence() && batch.len() == self.unacked.len() {
             self.back_at = now;
         }
-        // The answer to a batch may take longer than a probe waits, and still counts when it comes.
-        let is_awaited = self.repair.is_some_and(|repair| repair.last > self.acked);
-        if !is_awaited {
-            self.repair = batch.last().map(|(last, _)| Repair { last: *last, size });
-        }
-        self.resend_at = Some(now + RESEND_MS);
         batch
     }
 }
@@ -237,50 +218,50 @@ impl Outbox {
 mod tests {
     use super::*;
 
-    const PROBE: u64 = PROBE_MESSAGES as u64;
-
-    /// A backlog from time 0, whose probe has just gone.
-    fn probing(now: Millis) -> Outbox {
+    /// A backlog of so many messages from time 0, whose probe has gone at 5 s, and the size of that.
+    fn probing(messages: usize) -> (Outbox, u64) {
         let mut outbox = Outbox::default();
-        (0..4 * REPAIR_MESSAGES).for_each(|_| _ = outbox.push(Message::Ack, 0));
-        assert_eq!(outbox.overdue(now).len(), PROBE_MESSAGES);
-        outbox
+        (0..messages).for_each(|_| _ = outbox.push(Message::Ack, 0));
+        let probe = outbox.overdue(false, 5_000).len();
+        assert_eq!(probe, PROBE_BYTES / weight(&Message::Ack));
+        (outbox, probe as u64)
     }
 
     /// How many messages are said again at once after `ack`.
-    fn said_after(outbox: &mut Outbox, ack: u64, now: Millis) -> usize {
+    fn said_after(outbox: &mut Outbox, (ack, asks): (u64, bool), now: Millis) -> usize {
         outbox.acknowledge(ack, (0, now), drop);
-        outbox.overdue(now).len()
+        if asks {
+            outbox.ask_for_repair(now);
+        }
+        outbox.overdue(false, now).len()
     }
 
     #[test]
-    fn a_group_that_was_only_slow_gets_no_more_copies() {
-        let said = |ack, now| said_after(&mut probing(now), ack, now + 100);
-        assert_eq!(said(PROBE, RESEND_MS), 8 * PROBE_MESSAGES);
-        assert_eq!((said(100, RESEND_MS), said(100, UNREACHABLE_MS)), (0, 0));
+    fn a_group_that_does_not_ask_gets_no_repair_whatever_it_acknowledges() {
+        for ack in 1..100 {
+            let (mut outbox, probe) = probing(1_000);
+            assert_eq!(said_after(&mut outbox, (ack, false), 5_100), 0);
+            assert_eq!(outbox.overdue(false, 5_100 + RESEND_MS).len() as u64, probe);
+        }
     }
 
     #[test]
     fn a_group_is_back_in_reach_at_its_first_answer_and_behind_unless_one_batch_holds_the_rest() {
-        let mut small = Outbox::default();
-        (0..100).for_each(|_| _ = small.push(Message::Ack, 0));
-        small.overdue(5_000);
-        for (mut outbox, is_back) in [(small, true), (probing(5_000), false)] {
+        for (messages, is_back) in [(100, true), (4 * REPAIR_MESSAGES, false)] {
+            let (mut outbox, probe) = probing(messages);
             assert!(!outbox.flows(5_100));
-            said_after(&mut outbox, PROBE, 5_100);
+            said_after(&mut outbox, (probe, true), 5_100);
             assert_eq!((outbox.flows(5_100), outbox.lag(5_100) > 0), (true, !is_back));
             assert!(!outbox.flows(5_100 + UNREACHABLE_MS));
         }
     }
 
     #[test]
-    fn a_batch_that_is_answered_late_counts_and_one_that_is_lost_is_followed_by_a_small_one() {
-        for (more, next) in [(REPAIR_MESSAGES as u64, REPAIR_MESSAGES), (PROBE, 8 * PROBE_MESSAGES)]
-        {
-            let mut outbox = probing(5_000);
-            assert_eq!(said_after(&mut outbox, PROBE, 5_100), REPAIR_MESSAGES);
-            assert_eq!(outbox.overdue(5_600).len(), PROBE_MESSAGES);
-            assert_eq!(said_after(&mut outbox, PROBE + more, 6_000), next);
-        }
+    fn answers_to_earlier_probes_bring_no_second_repair_but_one_that_is_lost_is_made_again() {
+        let (mut outbox, probe) = probing(4 * REPAIR_MESSAGES);
+        assert_eq!(said_after(&mut outbox, (probe, true), 5_100), REPAIR_MESSAGES);
+        assert_eq!(said_after(&mut outbox, (probe, true), 5_200), 0);
+        assert_eq!(outbox.overdue(false, 5_600).len() as u64, probe);
+        assert_eq!(said_after(&mut outbox, (2 * probe, true), 6_000), REPAIR_MESSAGES);
     }
 }

@@ -57,9 +57,12 @@ impl Lead {
         if is_prompt {
             self.in_step = Some((told, now));
         }
-        let delay = |(theirs, ours): (Millis, Millis)| {
-            now.saturating_sub(ours).saturating_sub(told.saturating_sub(theirs))
-        };
-        is_new && self.in_step.is_some_and(|in_step| delay(in_step) >= RESEND_MS)
+        is_new && self.delay(told, now) >= RESEND_MS
+    }
+
+    /// How much longer than usual it took to hear what the other said at its time `told`.
+    pub fn delay(&self, told: Millis, now: Millis) -> Millis {
+        let (theirs, ours) = self.in_step.unwrap_or((told, now));
+        now.saturating_sub(ours).saturating_sub(told.saturating_sub(theirs))
     }
 }

@@ -21,12 +21,13 @@ pub fn is_awaited(extract: &Extract) -> bool {
 
 /// Whether this message ends a fill that has missed its deadline. That takes up to ten in a row, on
 /// routes that may never have been tried, so it cannot wait for a backup sender at each. Nor has a
-/// question about pins any backup (T8).
+/// question about pins any backup (T8), or a request for lost messages (R2).
 pub fn is_rescue(message: &Message) -> bool {
     match message {
         Message::Fill(_, Step::GiveUp | Step::Concede | Step::Decided(_)) => true,
         Message::Pair(_, step) => matches!(step, Step::Decided(_)),
         Message::Pins(pins) => pins.is_repeat,
+        Message::Lacking => true,
         other => other.panel_step().is_some_and(|step| *step != PanelStep::Forget),
     }
 }

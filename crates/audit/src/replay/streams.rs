@@ -89,7 +89,8 @@ impl Streams {
             (end.acknowledged, end.at) = (*ack, spot(at));
         }
         if *sequence == 0 {
-            let needs_none = matches!(message, Message::Ack | Message::Pins(_));
+            use Message::{Ack, Lacking, Pins, SentUpTo};
+            let needs_none = matches!(message, Ack | Pins(_) | SentUpTo(_) | Lacking);
             require!(needs_none, StreamOrder, "a message to {to} has no number");
             return Ok(false);
         }

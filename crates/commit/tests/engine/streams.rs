@@ -1,9 +1,9 @@
 //! The usual path, and the streams under it (R2, F6).
 
 use crate::network::{Network, TICK};
-use harbourline_commit::limits::{PROBE_MESSAGES, RESEND_MS, WINDOW};
+use harbourline_commit::limits::{PROBE_BYTES, RESEND_MS, WINDOW};
 use harbourline_types::{
-    Digest, Envelope, Extract, GroupId, Message, Reason, Record, Step, fixture,
+    Bytes, Digest, Envelope, Extract, GroupId, Message, Reason, Record, Step, fixture,
 };
 use std::sync::Arc;
 
@@ -133,7 +133,77 @@ fn state_levels_off_while_a_group_is_away_for_an_hour() {
     }
     assert_eq!(network.ledgers[0].opened[3_599], Err(Reason::GroupUnreachable));
     assert!(sizes[3_599] <= sizes[20] + 8, "{} then {}", sizes[20], sizes[3_599]);
-    assert!(network.said(0).len() < 3_600 * PROBE_MESSAGES * 1_000 / RESEND_MS as usize);
+    assert!(network.said(0).len() < 3_600 * 8 * 1_000 / RESEND_MS as usize);
     network.heal_and_check();
     assert_eq!(network.ledgers[0].engine.admits(GroupId(1), network.now), Ok(()));
+}
+
+/// For each of `group`'s commits, the bytes of the messages that it has said before.
+fn said_again(network: &Network, group: u16) -> Vec<usize> {
+    let mut last = 0;
+    let commits = network.history.range((GroupId(group), 0)..(GroupId(group + 1), 0));
+    let mut is_repeat = |record: &&Bytes| {
+        let (_, sequence, _) = Envelope::numbers_in(record).unwrap();
+        let before = last;
+        last = sequence.max(last);
+        (1..=before).contains(&sequence)
+    };
+    commits
+        .map(|(_, it)| it.stored.records.iter().filter(&mut is_repeat).map(Bytes::len).sum())
+        .collect()
+}
+
+#[test]
+fn a_group_that_is_only_late_is_sent_no_more_than_probes() {
+    for at_once in 1..=16 {
+        let mut network = Network::new(2, 0);
+        network.delay = 1_200;
+        for _ in 0..12 {
+            (0..at_once).for_each(|_| network.order(0, 1));
+            network.run(600);
+        }
+        network.heal_and_check();
+        let most = (0..2).flat_map(|group| said_again(&network, group)).max().unwrap();
+        assert!((1..=PROBE_BYTES).contains(&most), "{most} bytes, with {at_once} orders at once");
+    }
+}
+
+#[test]
+fn a_group_that_has_lost_messages_asks_once_and_then_has_them_all() {
+    let mut network = Network::new(2, 0);
+    network.cuts.insert((0, 1));
+    (0..200).for_each(|_| network.order(0, 1));
+    network.tick();
+    network.cuts.clear();
+    network.run(RESEND_MS + 5 * TICK);
+    assert_eq!(network.tally(0), (200, 0));
+    assert_eq!(network.said(1).iter().filter(|it| **it == Message::Lacking).count(), 1);
+}
+
+#[test]
+fn an_old_request_for_lost_messages_brings_none() {
+    let mut network = Network::new(2, 0);
+    network.order(0, 1);
+    network.heal_and_check();
+    (0..200).for_each(|_| network.order(0, 1));
+    network.inject(
+        GroupId(1),
+        Envelope { to: GroupId(0), sequence: 0, ack: 1, message: Message::Lacking },
+    );
+    network.heal_and_check();
+    assert_eq!(said_again(&network, 0).into_iter().max(), Some(0));
+}
+
+#[test]
+fn a_late_probe_that_has_passed_its_messages_brings_no_repair() {
+    let mut network = Network::new(2, 0);
+    network.order(1, 0);
+    network.heal_and_check();
+    network.lag = |_| 1_500;
+    (0..200).for_each(|_| network.order(0, 1));
+    network.tick();
+    network.lag = |_| 700;
+    network.heal_and_check();
+    assert!(network.said(0).iter().any(|it| matches!(it, Message::SentUpTo(_))));
+    assert!(!network.said(1).contains(&Message::Lacking));
 }
