@@ -42,7 +42,7 @@ impl Peer {
             return;
         }
         self.shared.open_seals(&mut self.cx, self.member.replica.verifier(), &inputs, &records);
-        self.member.cache.note_appeals(time, &records, self.cx.genesis.timings.appeal_after_ms);
+        self.member.cache.note_commit(time, &records, self.cx.genesis.timings.appeal_after_ms);
         for (author, input) in inputs {
             if matches!(input, Input::Stream(_)) {
                 self.cx.sampler.certified(now, height, &input);

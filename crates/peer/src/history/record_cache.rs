@@ -1,6 +1,6 @@
 //! Recent certified records, kept at hand so that an answer can carry what it refers to.
 //!
-//! They age by the time of this peer's own group, so a member that works off a backlog keeps no
+//! They age by the time and the commits of this peer's own group, so a member that works off a backlog keeps no
 //! more than the others.
 
 use crate::Map;
@@ -14,6 +14,9 @@ use std::sync::Arc;
 
 const BRIEFLY: Millis = 2_000;
 const FOR_APPEALS: Millis = 10_000;
+/// None ages out within so many commits. A group that is slow or has stalled answers late, and would otherwise have
+/// to read each answer's records from disk just then.
+const LEAST_COMMITS: u64 = 32;
 /// The oldest records of a kind leave early once there are this many.
 const MAX_RECORDS: usize = 400_000;
 /// Extracts of one commit that can be found. The first, often the whole commit, always stays.
@@ -35,7 +38,8 @@ pub enum Keep {
 
 #[derive(Default)]
 struct Row {
-    by_age: VecDeque<(Millis, Arc<Source>)>,
+    /// Each with the time and the count of commits at which it came.
+    by_age: VecDeque<(Millis, u64, Arc<Source>)>,
     records: usize,
     /// How many of the oldest have been thinned.
     thinned: usize,
@@ -44,7 +48,7 @@ struct Row {
 impl Row {
     /// An extract's inner hashes are larger than its records, and are seldom needed for long.
     fn thin(&mut self, time: Millis) {
-        while let Some((added, source)) = self.by_age.get(self.thinned)
+        while let Some((added, _, source)) = self.by_age.get(self.thinned)
             && time.saturating_sub(*added) > BRIEFLY
         {
             source.thin();
@@ -60,12 +64,14 @@ pub struct RecordCache {
     /// How long streams stay while no fill is before the panel, and until when one may be.
     usual_keep: Option<Millis>,
     appeals_until: Millis,
+    commits: u64,
 }
 
 impl RecordCache {
     /// Takes this group's commit at `time`, before its streams are inserted. A fill ends or is appealed
     /// soon after `appeal_after`, so without an appeal nothing refers to much older streams.
-    pub fn note_appeals(&mut self, time: Millis, records: &[Record], appeal_after: Millis) {
+    pub fn note_commit(&mut self, time: Millis, records: &[Record], appeal_after: Millis) {
+        self.commits += 1;
         let is_appeal = |record: &Record| matches!(record, Record::Sent(envelope) if envelope.message.panel_step().is_some());
         if records.iter().any(is_appeal) {
             self.appeals_until = time + FOR_APPEALS;
@@ -81,8 +87,9 @@ impl RecordCache {
             Keep::Briefly => (&mut self.rows[0], BRIEFLY),
             Keep::ForAppeals => (&mut self.rows[1], self.usual_keep.unwrap_or(FOR_APPEALS)),
         };
-        while let Some((_, old)) = row.by_age.pop_front_if(|(added, _)| {
-            time.saturating_sub(*added) > keep_for || row.records > MAX_RECORDS
+        while let Some((.., old)) = row.by_age.pop_front_if(|(added, commits, _)| {
+            time.saturating_sub(*added) > keep_for && self.commits >= *commits + LEAST_COMMITS
+                || row.records > MAX_RECORDS
         }) {
             row.records -= old.len();
             row.thinned = row.thinned.saturating_sub(1);
@@ -98,7 +105,7 @@ impl RecordCache {
         }
         held.push(source.clone());
         row.records += source.len();
-        row.by_age.push_back((time, source));
+        row.by_age.push_back((time, self.commits, source));
     }
 
     /// A whole commit of this peer's own group.
@@ -163,10 +170,24 @@ mod tests {
             let mut cache = RecordCache::default();
             for second in 1..15 {
                 let records = if Some(second) == appealed_in { &appeal[..] } else { &[] };
-                cache.note_appeals(1000 * second, records, 2_500);
+                (0..20).for_each(|_| cache.note_commit(1000 * second, records, 2_500));
                 cache.insert(1000 * second, stream(second), Keep::ForAppeals);
                 assert_eq!(cache.sources.contains_key(&(GroupId(1), 1)), second <= last_kept);
             }
+        }
+    }
+
+    #[test]
+    fn a_stall_takes_no_record_out() {
+        let (genesis, _) = fixture::small_network(2, 1, 1);
+        let mut cache = RecordCache::default();
+        for height in 1..=LEAST_COMMITS + 1 {
+            let (time, records) = (5_000 * height, [Record::Gone(Vec::new())]);
+            let commit =
+                fixture::certify(&genesis, (GroupId(0), height, time), Digest::ZERO, &records);
+            cache.note_commit(time, &records, 2_500);
+            cache.insert(time, Source::whole(commit.into()), Keep::Briefly);
+            assert_eq!(cache.commit(GroupId(0), 1).is_some(), height <= LEAST_COMMITS);
         }
     }
 
