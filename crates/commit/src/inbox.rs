@@ -1,7 +1,7 @@
 //! The receiving end of the stream from one group (R2).
 
 use crate::{
-    limits::{ACK_DELAY_MS, REORDER_BYTES, UNREACHABLE_MS, weight},
+    limits::{ACK_DELAY_MS, LACKED_RUNS, REORDER_BYTES, UNREACHABLE_MS, weight},
     world::Origin,
 };
 use harbourline_types::{Extract, Millis};
@@ -72,10 +72,19 @@ impl Inbox {
         }
     }
 
-    /// Whether it is time to ask for lost messages.
-    pub fn take_lack(&mut self, now: Millis) -> bool {
-        let over = self.awaited.take_if(|(last, due)| *last <= self.applied || *due <= now);
-        over.is_some_and(|(last, _)| last > self.applied)
+    /// The runs of lost messages, if it is time to ask for any.
+    pub fn take_lack(&mut self, now: Millis) -> Option<Vec<(u64, u64)>> {
+        let (last, _) = self.awaited.take_if(|(last, due)| *last <= self.applied || *due <= now)?;
+        let (mut runs, mut first) = (Vec::new(), self.applied + 1);
+        for &kept in self.ahead.keys().take_while(|kept| **kept <= last) {
+            if runs.len() + 1 == LACKED_RUNS {
+                break;
+            }
+            runs.extend((first < kept).then_some((first, kept - 1)));
+            first = first.max(kept + 1);
+        }
+        runs.extend((first <= last).then_some((first, last)));
+        Some(runs).filter(|runs| !runs.is_empty())
     }
 
     /// Takes the kept record whose turn has come.

@@ -21,6 +21,8 @@ pub const DISTANCE_AGES_MS: Millis = 1_000;
 pub const TIMED_FOR_MS: Millis = 10_000;
 /// The bytes of the messages in a probe.
 pub const PROBE_BYTES: usize = 2 << 10;
+/// The runs of lost messages that one request names. The last takes in all later ones.
+pub const LACKED_RUNS: usize = 64;
 /// The most messages said again in one commit, to one destination.
 pub const REPAIR_MESSAGES: usize = 8_192;
 /// Bytes in a mark. A larger one is refused. It also caps one repair.

@@ -54,8 +54,8 @@ impl Link {
         for (sequence, message) in self.outbox.overdue(self.held.is_none(), now) {
             self.say(to, sequence, message, out);
         }
-        if self.inbox.take_lack(now) {
-            self.say(to, 0, Message::Lacking, out);
+        if let Some(runs) = self.inbox.take_lack(now) {
+            self.say(to, 0, Message::Lacking(runs), out);
         }
         if self.inbox.owes_ack(now) {
             self.say(to, 0, Message::Ack, out);

@@ -1,8 +1,8 @@
 //! The sending end of the stream to one group (R2). All its times are [running times](crate::running).
 
 use crate::limits::{
-    BACKLOG_BYTES, CROWDED_BYTES, FAR_BEHIND_MS, MESSAGE_BYTES, PROBE_BYTES, REPAIR_MESSAGES,
-    RESEND_MS, UNREACHABLE_MS, weight,
+    BACKLOG_BYTES, CROWDED_BYTES, FAR_BEHIND_MS, LACKED_RUNS, MESSAGE_BYTES, PROBE_BYTES,
+    REPAIR_MESSAGES, RESEND_MS, UNREACHABLE_MS, weight,
 };
 use crate::round_trips::RoundTrips;
 use harbourline_types::{Message, Millis, PanelStep, Step};
@@ -36,9 +36,9 @@ pub(crate) struct Outbox {
     unacked: VecDeque<Unacked>,
     bytes: usize,
     resend_at: Option<Millis>,
-    /// Whether the destination has asked for what it lacks.
+    /// The runs of messages that the destination has asked for.
     #[serde(skip)]
-    is_asked: bool,
+    asked: Option<Vec<(u64, u64)>>,
     /// What it had at the last repair, and when that repair counts as lost.
     repaired: (u64, Millis),
     /// When the destination last said anything.
@@ -111,12 +111,14 @@ impl Outbox {
         if self.unacked.is_empty() {
             self.unacked.shrink_to(REPAIR_MESSAGES);
         }
-        (self.resend_at, self.is_asked) = (self.unacked.front().map(|_| now + RESEND_MS), false);
+        self.resend_at = self.unacked.front().map(|_| now + RESEND_MS);
+        self.asked = None;
     }
 
     /// The destination lacks messages. If it has no more than at the last repair, that may still be on its way.
-    pub fn ask_for_repair(&mut self, now: Millis) {
-        self.is_asked = self.acked > self.repaired.0 || now >= self.repaired.1;
+    pub fn ask_for_repair(&mut self, mut runs: Vec<(u64, u64)>, now: Millis) {
+        runs.truncate(LACKED_RUNS);
+        self.asked = Some(runs).filter(|_| self.acked > self.repaired.0 || now >= self.repaired.1);
     }
 
     /// The wait for the next acknowledgement begins anew.
@@ -168,50 +170,61 @@ impl Outbox {
         self.resend_at
     }
 
-    /// The oldest messages that await their acknowledgement: the `least`, and up to the `most` that `bytes` hold.
-    fn oldest(&self, (least, most): (usize, usize), bytes: usize) -> Vec<(u64, Message)> {
-        let mut sum = 0;
-        let fits = |(at, it): &(usize, &Unacked)| {
-            sum += it.weight;
-            sum <= bytes || *at < least
-        };
-        let batch = self.unacked.iter().take(most).enumerate().take_while(fits);
-        (self.acked + 1..).zip(batch.map(|(_, it)| it.message.clone())).collect()
+    fn numbered(&self) -> impl Iterator<Item = (u64, &Unacked)> {
+        (self.acked + 1..).zip(&self.unacked)
     }
 
-    /// As many as one repair takes.
+    /// The oldest messages that await their acknowledgement, as many as one repair takes.
     pub fn under_way(&self) -> Vec<(u64, Message)> {
-        self.oldest((1, REPAIR_MESSAGES), MESSAGE_BYTES)
+        first_of(self.numbered(), MESSAGE_BYTES, 1).0
     }
 
     /// The messages to say again now, with their sequence numbers. Only the destination can tell lost from late,
     /// so a timer sends no more than a probe. That has a message however large, unless the destination `can_ask`.
     pub fn overdue(&mut self, can_ask: bool, now: Millis) -> Vec<(u64, Message)> {
-        let is_asked = std::mem::take(&mut self.is_asked);
-        if self.resend_at.is_none_or(|at| now < at && !is_asked) {
+        let asked = self.asked.take();
+        if self.resend_at.is_none_or(|at| now < at && asked.is_none()) {
             return Vec::new();
         }
         self.resend_at = Some(now + RESEND_MS);
         let late = self.unacked.partition_point(|it| it.sent_at + RESEND_MS <= now);
-        let mut batch = match is_asked {
-            true => self.repair(now),
-            false => self.oldest((usize::from(!can_ask), late), PROBE_BYTES),
+        let (mut batch, is_all) = match asked {
+            Some(runs) => self.repair(&runs, now),
+            None => first_of(self.numbered().take(late), PROBE_BYTES, usize::from(!can_ask)),
         };
-        if can_ask && batch.len() < late {
+        if can_ask && !is_all {
             batch.push((0, Message::SentUpTo(self.acked + late as u64)));
         }
         batch
     }
 
-    fn repair(&mut self, now: Millis) -> Vec<(u64, Message)> {
-        let batch = self.under_way();
+    fn repair(&mut self, runs: &[(u64, u64)], now: Millis) -> (Vec<(u64, Message)>, bool) {
+        let is_lacked = |(at, _): &(u64, _)| runs.iter().any(|run| (run.0..=run.1).contains(at));
+        let (batch, is_all) = first_of(self.numbered().filter(is_lacked), MESSAGE_BYTES, 1);
         self.repaired = (self.acked, now + self.lag(now).min(UNREACHABLE_MS));
         // A group that has just ended a silence, and now gets all that it lacks, is behind no longer (F6).
-        if self.round_trips.ended_silence() && batch.len() == self.unacked.len() {
+        if is_all && self.round_trips.ended_silence() {
             self.back_at = now;
         }
-        batch
+        (batch, is_all)
     }
+}
+
+/// As many of `messages` as `bytes` hold, or the `least`, and whether those are all.
+fn first_of<'a>(
+    messages: impl Iterator<Item = (u64, &'a Unacked)>,
+    bytes: usize,
+    least: usize,
+) -> (Vec<(u64, Message)>, bool) {
+    let (mut batch, mut sum) = (Vec::new(), 0);
+    for (sequence, it) in messages {
+        sum += it.weight;
+        if batch.len() == REPAIR_MESSAGES || sum > bytes && batch.len() >= least {
+            return (batch, false);
+        }
+        batch.push((sequence, it.message.clone()));
+    }
+    (batch, true)
 }
 
 #[cfg(test)]
@@ -231,7 +244,7 @@ mod tests {
     fn said_after(outbox: &mut Outbox, (ack, asks): (u64, bool), now: Millis) -> usize {
         outbox.acknowledge(ack, (0, now), drop);
         if asks {
-            outbox.ask_for_repair(now);
+            outbox.ask_for_repair(vec![(0, u64::MAX)], now);
         }
         outbox.overdue(false, now).len()
     }

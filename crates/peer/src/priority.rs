@@ -27,7 +27,7 @@ pub fn is_rescue(message: &Message) -> bool {
         Message::Fill(_, Step::GiveUp | Step::Concede | Step::Decided(_)) => true,
         Message::Pair(_, step) => matches!(step, Step::Decided(_)),
         Message::Pins(pins) => pins.is_repeat,
-        Message::Lacking => true,
+        Message::Lacking(_) => true,
         other => other.panel_step().is_some_and(|step| *step != PanelStep::Forget),
     }
 }

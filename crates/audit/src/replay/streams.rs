@@ -90,7 +90,7 @@ impl Streams {
         }
         if *sequence == 0 {
             use Message::{Ack, Lacking, Pins, SentUpTo};
-            let needs_none = matches!(message, Ack | Pins(_) | SentUpTo(_) | Lacking);
+            let needs_none = matches!(message, Ack | Pins(_) | SentUpTo(_) | Lacking(_));
             require!(needs_none, StreamOrder, "a message to {to} has no number");
             return Ok(false);
         }

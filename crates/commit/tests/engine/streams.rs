@@ -169,15 +169,19 @@ fn a_group_that_is_only_late_is_sent_no_more_than_probes() {
 }
 
 #[test]
-fn a_group_that_has_lost_messages_asks_once_and_then_has_them_all() {
+fn a_group_that_has_lost_messages_asks_once_and_for_no_others() {
     let mut network = Network::new(2, 0);
-    network.cuts.insert((0, 1));
-    (0..200).for_each(|_| network.order(0, 1));
-    network.tick();
+    for is_lost in [true, false, true] {
+        network.cuts = [(0, 1)].into_iter().filter(|_| is_lost).collect();
+        (0..100).for_each(|_| network.order(0, 1));
+        network.tick();
+    }
     network.cuts.clear();
-    network.run(RESEND_MS + 5 * TICK);
-    assert_eq!(network.tally(0), (200, 0));
-    assert_eq!(network.said(1).iter().filter(|it| **it == Message::Lacking).count(), 1);
+    network.run(3 * RESEND_MS);
+    assert_eq!(network.tally(0), (300, 0));
+    let runs = |it| if let Message::Lacking(runs) = it { runs } else { Vec::new() };
+    let lacked = Vec::from_iter(network.said(1).into_iter().flat_map(runs));
+    assert!(matches!(lacked[..], [(_, 100), (_, 300)]), "{lacked:?}");
 }
 
 #[test]
@@ -188,7 +192,12 @@ fn an_old_request_for_lost_messages_brings_none() {
     (0..200).for_each(|_| network.order(0, 1));
     network.inject(
         GroupId(1),
-        Envelope { to: GroupId(0), sequence: 0, ack: 1, message: Message::Lacking },
+        Envelope {
+            to: GroupId(0),
+            sequence: 0,
+            ack: 1,
+            message: Message::Lacking(vec![(0, u64::MAX)]),
+        },
     );
     network.heal_and_check();
     assert_eq!(said_again(&network, 0).into_iter().max(), Some(0));
@@ -205,5 +214,5 @@ fn a_late_probe_that_has_passed_its_messages_brings_no_repair() {
     network.lag = |_| 700;
     network.heal_and_check();
     assert!(network.said(0).iter().any(|it| matches!(it, Message::SentUpTo(_))));
-    assert!(!network.said(1).contains(&Message::Lacking));
+    assert!(!network.said(1).iter().any(|it| matches!(it, Message::Lacking(_))));
 }

@@ -17,7 +17,7 @@ use harbourline_types::{Envelope, GroupId, Height, Input, Message, Micros, PeerI
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-/// How long an extract is kept. By then the ledger has said its messages again.
+/// How long an extract is kept. If it is still missing then, the other ledger asks for its messages.
 const KEEP_FOR: Micros = 4_000_000;
 /// The extra wait for a message that gets no prompt reply, and so is acknowledged on a timer.
 const ACK_TIMER_WAIT: Micros = 400_000;
