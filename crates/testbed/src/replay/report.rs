@@ -41,7 +41,7 @@ pub struct Report {
     left_out: u64,
     fills: u64,
     instant_fills: Option<u64>,
-    /// Fills in the history whose certificate never reached the taker's client, so no row has them.
+    /// Fills in the history that no row has. Their taker was unanswered, or had been resting for over 5 s.
     unseen_fills: u64,
     audit: String,
     /// What the audit could not check, for want of a group's whole history.
@@ -223,7 +223,7 @@ impl fmt::Display for Report {
             let percent = 100.0 * self.fills as f64 / instant as f64;
             write!(f, ", {percent:.1}% of an instant exchange's {instant}")?;
         }
-        write!(f, "; {} unseen by their takers", self.unseen_fills)?;
+        write!(f, "; {} after the replay had stopped waiting", self.unseen_fills)?;
         writeln!(f, "; {} open; longest pending {} ms", self.open_fills, self.longest_pending_ms)?;
         let Report { peers, cpu_seconds, max_peer_rss_mb, disk_mb, .. } = self;
         writeln!(
