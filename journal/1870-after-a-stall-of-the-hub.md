@@ -65,7 +65,7 @@ It costs two kinds of message, and one more round trip when over 2 KiB are lost 
 
 ## With room to spare, and in a surge
 
-These are of set 3, with [the receiver's side](1980-copies-for-the-late.md) too.
+These are of set 3, with [the receiver's side](1980-a-late-group-orders-each-copy-once.md) too.
 
 | Run | 0.7.0 | Now |
 |---|---|---|

@@ -232,3 +232,5 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 [finds/](finds/README.md) has the scripts with which testers showed bugs of format 8 and of release 0.7.0.
 
 `certificates-on-demand.patch` applies to `576ca60c`. It sends a certificate only when words have failed, and gives a busy group's spare and slow member less to do ([1641](../1641-certificates-on-demand.md)). `soft-demotion.patch` and `bytes-by-kind.patch` were made on earlier forms of it: one lets a slow member keep its route, and the other counts a member's bytes. `surge-trials.patch` goes on top of it and `valve-by-load.patch`, and has the switches of [1640](../1640-format-8-on-forty-machines.md#three-times-the-load).
+
+`bytes-after-a-stall.patch` counts what a group orders and sends by kind, and how much of that is copies ([1870](../1870-after-a-stall-of-the-hub.md)).
