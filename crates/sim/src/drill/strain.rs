@@ -67,10 +67,9 @@ fn assert_carried_close_to_capacity(case: Case) {
     assert_eq!(faulty, 0, "the fault costs fills");
 }
 
-/// journal/bugs/full-hub-stalls-for-a-minute.md
 #[test]
-#[should_panic(expected = "every order is answered")]
-fn known_issue_close_to_capacity_a_pause_leaves_orders_unanswered_for_a_minute() {
+#[should_panic(expected = "the fault costs fills")]
+fn known_issue_close_to_capacity_a_pause_costs_fills() {
     assert_carried_close_to_capacity(pause());
 }
 
