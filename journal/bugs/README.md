@@ -10,16 +10,14 @@ Nothing that matters has been fixed.
 
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
 - [The audit fails some honest histories of format 7](audit-fails-format-7-at-its-limits.md)
-- [The audit fails a history with a cancel-all in a cut](audit-misses-a-stop-in-a-cut.md)
-- [A bid that its switch overtakes hides later asks](bid-that-its-switch-overtakes-hides-asks.md)
 - [A settled fill's certificate cannot be fetched while its other group is away](certificate-waits-for-its-other-group.md)
-- [A client shows its orders to brokers that it was not given](client-turns-to-unlisted-brokers.md)
 - [The client core's warnings and reasons do not reach Python or JavaScript](cores-reasons-do-not-reach-the-caller.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
 - [A courier has a full line drop more than it used to](datagrams-overfill-a-line.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [A dropped greeting costs a client 8 s](dropped-greeting-costs-eight-seconds.md)
 - [An order for an edit's old offer keeps that edit from taking](edit-is-kept-from-taking.md)
+- [An edited bid ranks by its receipt after an upgrade](edit-ranks-by-its-receipt-after-an-upgrade.md)
 - [A CCXT edit that another machine repeats runs again](edit-repeated-elsewhere-runs-again.md)
 - [A failing sweep of a third home costs a seller its trade](failing-sweep-costs-a-seller-its-trade.md)
 - [Close to capacity, a small fault has orders refused for as long as the load lasts](fault-near-capacity-has-orders-refused.md)
@@ -27,13 +25,11 @@ Nothing that matters has been fixed.
 - [Failures on a busy machine](four-sightings-on-a-busy-machine.md)
 - [After a pause, a hub with no time to spare can stall for over a minute](full-hub-stalls-for-a-minute.md)
 - [A granted key can buy an asset that it cannot read](granted-key-buys-what-it-cannot-read.md)
-- [An offer that a fill holds at an upgrade loses its rank](held-offer-loses-its-rank-at-an-upgrade.md)
 - [A member that begins to hide its blocks stalls a spread group once](hidden-blocks-stall-a-spread-group.md)
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
 - [A market's keeper sees who owns each bid](keeper-sees-who-owns-each-bid.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
-- [A seller that loses a race can prove nothing](losing-seller-has-no-proof.md)
 - [The busiest group's members stopped early under load](members-stopped-early-under-load.md)
 - [A new client waits for groups that its action does not need](new-client-waits-for-half-of-the-groups.md)
 - [A group can change its members only 256 times](no-handover-after-the-256th.md)
@@ -42,7 +38,6 @@ Nothing that matters has been fixed.
 - [One handover stops a stranger's offline check](one-handover-stops-an-offline-check.md)
 - [ops-upgraded-audit-refuses-named-auditor: an older network's opening balances come only whole (no fix)](ops-upgraded-audit-refuses-named-auditor.md)
 - [An order expires while it waits in the line](order-expires-in-the-line.md)
-- [An order that waits as its book goes down gets the wrong turn](order-that-waits-as-its-book-goes-down.md)
 - [An over-faulted group can make a sweep's sound legs end differently](over-faulted-group-splits-a-sweep.md)
 - [An over-faulted partner that feigns slowness, and then outbids, holds a lock past 10 s](partner-that-feigns-slowness-and-outbids.md)
 - [Piles of sweeps make too large a checkpoint](piles-of-sweeps-make-a-large-checkpoint.md)
@@ -53,12 +48,12 @@ Nothing that matters has been fixed.
 - [A broker with no seat blames its peer for another group's outage](seatless-broker-blames-its-peer.md)
 - [A broker with no seat does not serve the opening balances](seatless-broker-has-no-opening.md)
 - [A short cut has takers refused](short-cut-has-a-line-refused.md)
+- [A short switch ends its offers as late as a cancel would](short-switch-waits-as-a-cancel.md)
 - [Three simulator seeds break a limit of time](sim-seeds-that-wait-too-long.md)
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
 - [Watches of orders and balances cannot be resumed](some-watches-cannot-resume.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
 - [Two seconds after a surge, an order can still wait for a narrow window](surge-leaves-windows-narrow.md)
-- [A sweep passes an older offer at the same price](sweep-passes-an-older-offer-at-its-price.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [Takers are refused as a load begins, and for 5 s after a surge](takers-are-refused-around-a-surge.md)
 - [On slow processors, a surge can fill half of what the best rate does](too-few-takers-fill-in-a-surge.md)
@@ -107,7 +102,6 @@ The file says which case is left.
 - [A flood that history drops anyway pushes out what it should keep](passing-requests-flush-a-retention.md)
 - [A replacement that never trades can hold up later takers](place-holds-up-takers-at-no-cost.md)
 - [Python's client does not allow for the program around it](python-does-not-allow-for-its-host.md)
-- [A reduction cancelled an offer that never traded](reduction-cancels-an-offer-that-never-traded.md)
 - [Brokers never left a member that dropped only seals](seal-dropper-is-never-left.md)
 - [Self-trades upset the upgrade from format 7](self-trades-upset-the-upgrade-from-7.md)
 - [A sweep's last attempt leaves no time for an appeal](sim-forging-group-delays-a-sweep.md)
@@ -189,6 +183,7 @@ A file may still note a small limit of its fix.
 - [The audit called an honest broker a forger when an asset joined](audit-fails-while-an-asset-joins.md)
 - [The audit could accuse a crowded group of reusing a client id](audit-misses-a-crowded-group.md)
 - [The audit fails a sound history when a fence lapses behind a Displace](audit-misses-a-displace-that-waits.md)
+- [The audit failed a history with two cancel-alls around a pick](audit-misses-a-stop-in-a-cut.md)
 - [The audit passed histories in which an order was jumped](audit-passes-a-jumped-claim.md)
 - [The audit did not check which trades a stop's end lists](audit-skips-a-stops-trades.md)
 - [The audit did not check the signature of a request that was admitted in part](audit-skips-partly-admitted-signatures.md)
@@ -201,6 +196,8 @@ A file may still note a small limit of its fix.
 - [In a batch, a cancel by a retry's id left the order open](batch-cancel-of-a-retry-leaves-the-order.md)
 - [A batch's order ran before its earlier cancel](batch-loses-its-order.md)
 - [Sweeps that lost a contest were charged for harm that they never did](beaten-sweeps-are-charged.md)
+- [A bid that was on its way in a cut pays its own limit](bid-on-its-way-pays-its-limit.md)
+- [A bid that its switch overtook hid later asks](bid-that-its-switch-overtakes-hides-asks.md)
 - [Bids use up the reserve of a group that is short of space](bids-eat-a-short-keepers-reserve.md)
 - [A day's books hold half of a trade](books-hold-half-a-trade.md)
 - [The example bot passed its position limit](bot-passes-its-max-position.md)
@@ -251,6 +248,7 @@ A file may still note a small limit of its fix.
 - [`harbourline pass` went by the trader's own clock](cli-pass-goes-by-own-clock.md)
 - [In a crowded group an order with a client id did not wait for its proceeds](client-id-bond-does-not-wait.md)
 - [A cancel failed in a cut, though its group's brokers were listed](client-strays-to-the-far-side-of-a-cut.md)
+- [A client showed its orders to brokers that it was not given](client-turns-to-unlisted-brokers.md)
 - [The parts of a batch overtook each other](clients-batch-tail-overtakes-its-cancel.md)
 - [A dead group's history was called an overload](clients-dead-group-called-overload.md)
 - [clients-fix-mass-cancel-runs-twice: a mass cancel ran again after a kill](clients-fix-mass-cancel-runs-twice.md)
@@ -439,6 +437,7 @@ A file may still note a small limit of its fix.
 - [A fresh statement failed to verify](fresh-statement-does-not-verify.md)
 - [Lowering the retention on a full archive deleted history within it](full-archive-loses-history.md)
 - [Clients could keep an operator from voting](full-house-bars-the-operator.md)
+- [A key with funds uses up a short group's reserve](funded-cancels-use-up-a-reserve.md)
 - [An order's further fill passed an older order of its side](further-fill-passes-an-older-order.md)
 - [Another firm saw private orders, as their gateway](gateway-sees-private-orders.md)
 - [A key with grants in two assets of three could not learn that a client id was unused](granted-key-is-never-told-not-found.md)
@@ -450,7 +449,9 @@ A file may still note a small limit of its fix.
 - [A handover that was promised for the end of the gap never came](handover-after-the-gap-never-comes.md)
 - [A handover beside a proven liar stopped the group](handover-beside-a-liar-stops-the-group.md)
 - [An order passes a held offer, and the holder takes nothing](held-offer-is-passed-for-nothing.md)
+- [An offer that a fill held at an upgrade lost its rank](held-offer-loses-its-rank-at-an-upgrade.md)
 - [A peer that waited for its members trusted its fast clock](held-peer-trusts-its-fast-clock.md)
+- [A renewal that was held up made a switch a short one](held-renewal-makes-a-switch-short.md)
 - [A renewal that is held back puts off the account's switch](held-renewal-puts-off-a-switch.md)
 - [A held setting of a short switch undid a later one](held-short-switch-undoes-a-later-one.md)
 - [Three readers mistook history that is away](history-away-taken-for-pruned.md)
@@ -573,6 +574,7 @@ A file may still note a small limit of its fix.
 - [A look-up by client id waits for a try that its own cancel has barred](lookup-waits-for-a-try-that-is-barred.md)
 - [A race's loser waited for a sweep that it had not lost to](loser-waits-for-a-sweep.md)
 - [A race's losers were told that an offer had gone, and it stayed open](losers-told-gone-too-soon.md)
+- [A seller that loses a race can prove nothing](losing-seller-has-no-proof.md)
 - [A link that loses packets is slow to get its courier](lossy-link-is-slow-to-get-its-courier.md)
 - [A maker could call off an admitted edit](maker-calls-off-an-admitted-edit.md)
 - [`market open` said that it waited for a group that had decided](market-open-says-it-waits.md)
@@ -586,6 +588,7 @@ A file may still note a small limit of its fix.
 - [Moving a member as the manual said convicted it](moved-member-is-convicted.md)
 - [A resting order with a client id learnt its refusal only after 15 s](named-order-waits-out-its-refusal.md)
 - [A member just above its reserve was never ready, and did not say why](never-ready-just-above-the-reserve.md)
+- [A member on a new disk deleted the oldest trades from its archive](new-disk-prunes-the-archive.md)
 - [A new grant revived a cancel that its revocation had barred](new-grant-revives-a-cancel.md)
 - [A new grant revived the requests that a revocation had barred](new-grant-revives-barred-request.md)
 - [A new key wrote off history that only the old one had](new-key-writes-off-the-only-history.md)
@@ -677,6 +680,7 @@ A file may still note a small limit of its fix.
 - [A member that returned after a handover never took the checkpoint](order-returning-member-refuses-checkpoint-after-handover.md)
 - [A sound member took a rival chain's checkpoint](order-rival-checkpoint-captures-a-member.md)
 - [A member that stopped at a sealed commit with a checkpoint never caught up](order-stuck-at-a-sealed-checkpoint.md)
+- [An order that waits as its book goes down gets the wrong turn](order-that-waits-as-its-book-goes-down.md)
 - [An order lost its turn behind a post-only order of its request](order-waits-behind-a-post-only-one.md)
 - [Withheld parts and a short pause stopped a group for good](order-withheld-parts-outlast-a-pause.md)
 - [After an outage between sites, actions had no outcome for minutes](outage-leaves-actions-unanswered.md)
@@ -799,14 +803,17 @@ A file may still note a small limit of its fix.
 - [A backlog of sealed commits never drained](record-liar-slows-group-after-handover.md)
 - [`reduce` called an order that was still claiming not open](reduce-calls-live-order-not-open.md)
 - [A reduction counted in another market's lots](reduce-in-anothers-steps.md)
+- [A bid that a reduction had closed stayed in its book](reduced-bid-jams-its-market.md)
 - [A bid that was reduced in a cut was closed at the healing](reduced-bid-vanishes-after-a-cut.md)
 - [Two clients gave a reduced order its old size](reduced-order-has-its-old-size.md)
 - [A reduced offer that others took whole was called cancelled](reduced-own-offer-called-cancelled.md)
+- [A reduction cancelled an offer that never traded](reduction-cancels-an-offer-that-never-traded.md)
 - [A reduction ended an offer that a match then gave back](reduction-ends-an-offer-in-a-match.md)
 - [A reduction was reported as a cancel](reduction-is-called-a-cancellation.md)
 - [A reduction did not stop an order that was still taking](reduction-lets-order-trade-on.md)
 - [A reduction waits for an order that its own client never sent](reduction-waits-for-an-unsent-order.md)
 - [Refused edits kept their places](refused-edits-keep-their-places.md)
+- [A revocation that was refused had ended an offer](refused-revocation-ends-an-offer.md)
 - [A transfer that was refused was called paid](refused-transfer-is-called-paid.md)
 - [New files could not be verified after a joining and handovers](renewed-file-cannot-be-told.md)
 - [A repeat was called bad input, not sent, or another action](repeat-is-judged-by-the-present.md)
@@ -823,6 +830,7 @@ A file may still note a small limit of its fix.
 - [A chain of replacements across two markets stalled its group](replacements-across-markets-stall-their-group.md)
 - [`--replaces` could drop the terms of an order that was not yet placed](replaces-an-order-on-its-way.md)
 - [`--replaces` dropped the old order's fee](replaces-drops-the-fee.md)
+- [The replay called late fills "unseen by their takers"](replay-misses-late-fills.md)
 - [A request that is too new for its group holds up a mass cancel](request-too-new-for-its-group-holds-up-cancels.md)
 - [Withdrawals went on to a leaked reserve key](reserve-key-cannot-be-replaced.md)
 - [`resolve` said that a paid transfer had moved nothing](resolve-says-a-paid-transfer-moved-nothing.md)
@@ -868,6 +876,7 @@ A file may still note a small limit of its fix.
 - [A reader of whole commits counted shared trades twice](shares-counted-twice-in-commits.md)
 - [One short disk beside a far member stopped new business](short-disk-beside-a-far-member.md)
 - [One faulty member could have its group begin format 7 from the short export](short-export-is-taken.md)
+- [A short group stops itself with a checkpoint](short-group-dies-of-its-checkpoint.md)
 - [One silent group kept a short switch from firing in every market](short-switch-waits-for-every-market.md)
 - [A beat that got shorter held a vote back](shorter-beat-holds-back-a-vote.md)
 - [One silent broker kept Python from sending an expired key's cancel](silent-broker-bars-an-expired-keys-cancel.md)
@@ -910,6 +919,7 @@ A file may still note a small limit of its fix.
 - [A sweep was given up while it still had time to try again](sweep-given-up-in-its-last-pause.md)
 - [A sweep for 5 was refused while the book showed 10](sweep-is-told-too-little-is-offered.md)
 - [A sweep of one book took a later offer at its price](sweep-of-one-book-passes-an-older-offer.md)
+- [A sweep passes an older offer at the same price](sweep-passes-an-older-offer-at-its-price.md)
 - [A sweep paid 150 while lots stood at 101, and the audit passed it](sweep-pays-far-past-free-offers.md)
 - [A switch of just 4.5 s could be a millisecond late](switch-of-4500-ms-is-late.md)
 - [Switches that fired amid fills took gigabytes](switches-amid-fills-fill-memory.md)
@@ -944,6 +954,7 @@ A file may still note a small limit of its fix.
 - [A waiting edit cost the bids of an outage their turn](waiting-edit-costs-saved-bids-their-turn.md)
 - [An expired edit showed in a book, and a cancel missed an edit's old market](waiting-edit-is-missed-or-shown.md)
 - [An ioc that had waited sold at 96, past a bid at 100](waiting-order-passes-a-later-sweeps-pick.md)
+- [An order that waited in the line traded after its switch](waiting-order-trades-after-its-switch.md)
 - [Waiting replacements slowed every commit](waiting-replacements-slow-every-commit.md)
 - [Two waits for sweeps ended at the wrong time](waits-for-sweeps-had-wrong-ends.md)
 - [A watch gave a sweep's leg as closed twice](watch-closes-a-sweeps-leg-twice.md)
@@ -959,4 +970,5 @@ A file may still note a small limit of its fix.
 - [Wiping each keeper lost history that fitted only when packed](wipes-lose-packed-history.md)
 - [An upgrade happens though it was withdrawn](withdrawal-is-not-heard.md)
 - [A witness asset failed a granted key's calls over all assets](witness-fails-a-granted-keys-calls.md)
+- [A member that was paused stayed unready for as long again](woken-member-stays-unready.md)
 - [A spare that wakes is sent each block three times](woken-spare-gets-each-block-three-times.md)
