@@ -10,6 +10,6 @@
 
 **Fix.** It is deleted ([1630](../1630-no-client-lowers-a-fee-unasked.md)).
 
-**Cost.** Outside the page, [a sale with its whole fee cannot empty an account](fee-bars-the-last-sale.md), as in 0.7.0. So the third script now fails at its first sale.
+**Cost.** None that lasts: [the ledger now lowers that fee](fee-bars-the-last-sale.md).
 
 **Tests.** Python's `test_a_sales_repeat_is_the_same_action_whatever_is_left`.

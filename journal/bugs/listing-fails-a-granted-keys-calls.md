@@ -1,6 +1,6 @@
 # A new asset failed every granted key's calls over all assets
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** A grant is for one group. So once an asset had joined, a bot's cancel-all, switch and balances raised errors that did not name it. A FIX mass cancel that had nothing to close was rejected.
 CCXT's `watch_balance` never took in a new asset, with any key.
@@ -26,5 +26,10 @@ A key's balances over all assets leave out a newcomer in which it was revoked.
 | A revoked key does nothing, and a private account is served only to its keys | To tell this key from a stranger's would serve a fact about the account to a key that may not read it. |
 | After a stop, no earlier order rests | A read stops nothing. |
 
-A stop by a key whose revocation format 5 had forgotten also leaves that asset out, and names it. The imported rows are then the same as for a key that was never granted there, whose stop must go on.
-The expected failure is `known_issue_a_stop_leaves_out_a_newcomer_whose_rows_have_lost_the_revocation`.
+## A revocation that format 5 had forgotten
+
+Such a key's stop left the asset out too, since the imported rows do not name the key. But format 5 forgot a revocation only when a later one took its place, and the key's offers are older than both. So an import into a newcomer looks for an offer that names no signer and is older than its account's last revocation. If there is one, every unknown key's stop fails there as `grant_ended`.
+
+**Cost.** An owner's own old offer has the same effect. A key that was never granted in that asset must then be granted there, or name its markets.
+
+**Test.** `a_stop_fails_in_a_newcomer_whose_rows_may_have_lost_its_keys_revocation`. It replaces an expected failure whose account had no offer, and so nothing to leave.

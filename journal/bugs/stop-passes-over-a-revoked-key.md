@@ -12,6 +12,6 @@
 
 **Cost.** Such a key's stops over all assets fail from then on, as they do in a founding asset.
 
-**Left.** A revocation that format 5 had already forgotten is not known. A list of balances still names the asset as left out, and succeeds.
+**Left.** A list of balances still names the asset as left out, and succeeds.
 
 **Test.** `a_newcomer_tells_a_stop_by_a_key_that_has_lost_its_grant_from_one_that_never_had_any`, and on real peers `a_stop_fails_if_its_key_has_been_revoked_in_a_new_asset_alone`.

@@ -56,8 +56,7 @@ fn a_slipped_digit_is_refused_though_nothing_faces_it() {
 }
 
 #[test]
-#[should_panic(expected = "free balance")]
-fn known_issue_a_sale_with_a_fee_can_empty_an_account_and_be_repeated() {
+fn a_sale_with_a_fee_can_empty_an_account_and_be_repeated() {
     let api = Api::start();
     let key = api.command(&["key", "show", "--key", "net/setup/carol.key"]).stdout;
     let payee = String::from_utf8(key).unwrap();

@@ -18,6 +18,12 @@ pub fn escrow(genesis: &Genesis, limit: &Limit, fee: Option<&Fee>) -> Atoms {
     checked_escrow(genesis.pair(limit.market), limit, fee).expect("the whole cost was checked")
 }
 
+/// The least funds with which `limit` is placed. Only a sale can do with less than its [`escrow`].
+pub fn least_funds(genesis: &Genesis, limit: &Limit, fee: Option<&Fee>) -> Atoms {
+    let least = fee.and_then(|fee| fee.least_funds(genesis.pair(limit.market), limit));
+    least.unwrap_or_else(|| escrow(genesis, limit, fee))
+}
+
 /// Checks a signed limit and fee.
 pub fn check(genesis: &Genesis, limit: &Limit, fee: Option<&Fee>) -> Result<(), Reason> {
     let market = genesis.market(limit.market).ok_or(Reason::UnknownMarket)?;

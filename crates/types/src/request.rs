@@ -72,6 +72,26 @@ impl Fee {
     pub fn on(&self, paid: Atoms) -> Atoms {
         (u128::from(paid) * u128::from(self.ppm) / 1_000_000) as Atoms
     }
+
+    /// The least funds with which an order can be placed. A sale's fee is paid in what is sold, so the
+    /// one size that empties an account pays only the fee that is left (O2).
+    pub fn least_funds(&self, pair: crate::Pair, limit: &Limit) -> Option<Atoms> {
+        let cost = |lots| pair.cost(limit.side, limit.price, lots);
+        let whole = |lots| cost(lots)?.checked_add(self.on(cost(lots)?));
+        match (limit.side, limit.lots.checked_sub(1)) {
+            (crate::Side::Sell, Some(fewer)) => {
+                Some(cost(limit.lots)?.max(whole(fewer)?.checked_add(1)?))
+            }
+            _ => whole(limit.lots),
+        }
+    }
+
+    /// The same, at the highest rate for which `funds` pay both `cost` and the fee on it.
+    pub fn within(self, cost: Atoms, funds: Atoms) -> Fee {
+        let spare = u128::from(funds.saturating_sub(cost));
+        let most = ((spare + 1) * 1_000_000 - 1) / u128::from(cost.max(1));
+        Fee { ppm: most.min(self.ppm.into()) as u32, ..self }
+    }
 }
 
 /// A limit order.

@@ -192,6 +192,30 @@ impl Order {
         (u128::from(amount) * u128::from(ppm) / 1_000_000) as Atoms
     }
 
+    /// Gives a sale the highest rate that `escrow` pays for, if the funds that this shows may have been
+    /// more than one step less would have taken (O2).
+    fn lower_fee(&mut self, escrow: Atoms, genesis: &Genesis) {
+        let Limit { market, side, lots, .. } = self.parts[0].limit;
+        let pair = genesis.market(market).filter(|_| side == Side::Sell && !self.is_sweep);
+        let (Some(pair), Some(fee), 1..) = (pair, self.fee.as_mut(), lots) else { return };
+        let needs = |lots: Lots, ppm: u32| {
+            let cost = u128::from(lots) * u128::from(pair.lot);
+            cost + cost.saturating_mul(ppm.into()) / 1_000_000
+        };
+        let is_too_high = |ppm: &u32| needs(lots, *ppm) > escrow.into();
+        let (mut enough, mut too_high) = (0, fee.ppm);
+        if !is_too_high(&too_high) {
+            return;
+        }
+        while too_high - enough > 1 {
+            let middle = enough.midpoint(too_high);
+            *(if is_too_high(&middle) { &mut too_high } else { &mut enough }) = middle;
+        }
+        if needs(lots, too_high) > needs(lots - 1, fee.ppm) + 1 {
+            fee.ppm = enough;
+        }
+    }
+
     fn filled(&self) -> u128 {
         self.parts.iter().map(|part| u128::from(part.filled)).sum()
     }
@@ -460,6 +484,9 @@ impl Replay {
         let rests = is_placed && matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly);
         let offer = rests.then_some(order.parts[0].limit);
         require!(receipt.offer == offer, Signed, "{id} enters the book otherwise than as signed");
+        if self.rules.has(Rule::LastSales) {
+            order.lower_fee(amount, &self.genesis);
+        }
         let needed = order.escrow(&self.genesis)?;
         order.bond = amount.saturating_sub(needed).min(if rests { self.largest_bond() } else { 0 });
         require!(

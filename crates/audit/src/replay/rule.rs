@@ -63,6 +63,8 @@ pub(super) enum Rule {
     DatedRenewals,
     /// The founders' switch for all assets fires in a group that has joined since (L9).
     FoundersSwitches,
+    /// The sale that empties an account pays only the fee that is left (O2).
+    LastSales,
 }
 
 pub(super) trait Has {
@@ -80,7 +82,7 @@ impl Has for Rules {
             SignedClaims | DatedSwitches | LastingRevocations | ReducedClaims | LapsesByMarket
             | PairingByEscrow => 6,
             OneBook => 7,
-            OneLine => 8,
+            OneLine | LastSales => 8,
             SingleFirings | IdsByLook | OrdersApart | CitedMarks | DatedRenewals
             | FoundersSwitches => 7,
         };

@@ -31,7 +31,7 @@ shown! {
         pub total: String,
         /// The fee on that.
         pub fee: Money,
-        /// The fee's rate. It is lower for the sale that empties `available`, which must then be sent with it.
+        /// The fee's rate. It is lower for the sale that empties `available`.
         pub fee_ppm: Option<u32>,
         /// What it locks until it ends, fee included.
         pub escrow: Money,

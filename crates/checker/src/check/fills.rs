@@ -1,8 +1,8 @@
 //! Fills are whole, final, and within what each party signed.
 
-use super::view::View;
+use super::view::{Act, View};
 use super::{Tally, require};
-use crate::wire::{Record, Tif};
+use crate::wire::{Action, Limit, Record, Side, Tif};
 use std::collections::{BTreeMap, HashMap};
 
 /// No order or leg fills more than its size.
@@ -102,7 +102,7 @@ pub fn limits_kept(view: &View, tally: &mut Tally) {
             });
             require!(tally, kept, "{id:?} signed {legs:?}, and got {trade:?}");
         }
-        let ppm = act.fee().map_or(0, |fee| i128::from(fee.ppm));
+        let ppm = view.rate_of(act);
         let due: i128 =
             act.trades.iter().map(|paid| view.genesis.cost(paid.did) * ppm / 1_000_000).sum();
         let charged = fees.get(id).copied().unwrap_or_default();
@@ -119,5 +119,26 @@ pub fn none_barred(view: &View, tally: &mut Tally) {
             let barred = trade.claimant.owner == trade.offer.owner || post_only && takes;
             require!(tally, !barred, "{id:?} may not have {trade:?}");
         }
+    }
+}
+
+impl View<'_> {
+    /// The rate of an order's fee. The sale that empties an account pays the highest that its escrow covers,
+    /// if a higher one would have taken more than the whole escrow of one step less (O2).
+    pub fn rate_of(&self, act: &Act) -> i128 {
+        let signed = act.fee().map_or(0, |fee| i128::from(fee.ppm));
+        let (receipt, legs) = (act.receipt().map(|it| &it.record), act.legs());
+        let (Some(&Record::Escrowed { amount, .. }), &[(limit, _)]) = (receipt, &legs[..]) else {
+            return signed;
+        };
+        if limit.side != Side::Sell || limit.lots == 0 || matches!(act.action, Action::Sweep { .. })
+        {
+            return signed;
+        }
+        let needs =
+            |lots, ppm| self.genesis.cost(Limit { lots, ..limit }) * (1_000_000 + ppm) / 1_000_000;
+        let covered = (0..=signed).rev().find(|ppm| needs(limit.lots, *ppm) <= amount.into());
+        let is_last = |ppm: &i128| needs(limit.lots, ppm + 1) > needs(limit.lots - 1, signed) + 1;
+        covered.filter(is_last).unwrap_or(signed)
     }
 }

@@ -96,7 +96,7 @@ pub fn escrow_is_exact(view: &View, tally: &mut Tally) {
         let Some(&Record::Escrowed { amount, .. }) = act.receipt().map(|it| &it.record) else {
             continue;
         };
-        let ppm = act.fee().map_or(0, |fee| i128::from(fee.ppm));
+        let ppm = view.rate_of(act);
         let own = act
             .legs()
             .into_iter()

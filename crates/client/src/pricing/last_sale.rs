@@ -1,19 +1,14 @@
-//! A sale's fee is paid in what is sold, and sizes come in steps. So with its whole fee no sale could
-//! empty an account, and a preview gives the last one a lower rate. Nothing signs that unasked, since a
-//! repeat would see another balance (journal 1630).
+//! Foresees the lower fee that a group charges the sale that empties an account (O2).
 
-use super::{MILLION, escrow, most_lots};
-use harbourline_types::{Atoms, Fee, Limit, Lots, Pair, Side};
+use super::most_lots;
+use harbourline_types::{Atoms, Fee, Limit, Lots, Pair};
 
 /// The fee with which `funds` just pay for a sale, if they are short of its whole `fee`, and a sale of one
 /// step less would leave some over.
 pub fn lowered_fee(pair: Pair, limit: &Limit, fee: Option<Fee>, funds: Atoms) -> Option<Fee> {
     let (fee, cost) = (fee?, pair.cost(limit.side, limit.price, limit.lots)?);
-    let spare = funds.checked_sub(cost)?;
-    let smaller = escrow(pair, &Limit { lots: limit.lots.checked_sub(1)?, ..*limit }, Some(fee))?;
-    let ppm = || (((u128::from(spare) + 1) * MILLION - 1) / u128::from(cost)) as u32;
-    let is_last = limit.side == Side::Sell && spare < fee.on(cost) && smaller < funds;
-    is_last.then(|| Fee { ppm: ppm(), ..fee })
+    Some(fee.within(cost, funds))
+        .filter(|it| *it != fee && Some(funds) >= fee.least_funds(pair, limit))
 }
 
 /// As [`most_lots`], and one more if a [`lowered_fee`] allows that.
@@ -26,7 +21,8 @@ pub fn most_lots_at_all(pair: Pair, limit: Limit, fee: Option<Fee>, funds: Atoms
 #[cfg(test)]
 mod tests {
     use super::*;
-    use harbourline_types::{GroupId, MarketId, PublicKey};
+    use crate::pricing::escrow;
+    use harbourline_types::{GroupId, MarketId, PublicKey, Side};
     use proptest::{prelude::*, test_runner::RngSeed};
 
     proptest! {

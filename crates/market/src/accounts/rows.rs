@@ -10,6 +10,15 @@ use crate::rows::{Holder, Row, SettingsRow};
 use harbourline_types::{Atoms, GroupId, LIMIT_DAY_MS, PublicKey, Withdrawal};
 
 impl Accounts {
+    /// Takes an offer that was placed at `height` and names no key. Format 5 kept no signers, and let a later
+    /// revocation take an earlier one's place. So if one came after the offer, any key may have left it (O7).
+    pub fn doubt_signer(&mut self, owner: AccountNo, height: harbourline_types::Height) {
+        let revoked = self.settings_of(self.key(owner)).and_then(|it| it.revoked.keys.last());
+        if revoked.is_some_and(|(_, at)| height <= at.height) {
+            self.settings_mut(owner).revoked.any_left_orders = true;
+        }
+    }
+
     pub fn rows(&self, group: GroupId) -> impl Iterator<Item = Row> + Send + use<> {
         let accounts = (0..).zip(self.freeze().flatten()).flat_map(|(owner, saved)| {
             let Saved { account, balance, open_orders, settings, tally } = saved;

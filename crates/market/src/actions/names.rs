@@ -17,7 +17,8 @@ use crate::tables::{Expiring, Key, keyed, warm};
 use harbourline_types::codec::DecodeError;
 use harbourline_types::limits::{ORDER_ID_MS, OTHER_ID_MS};
 use harbourline_types::{
-    Account, Action, Bytes, ClientId, Fingerprint, Height, MarketId, Millis, fingerprint::shortened,
+    Account, Action, Bytes, ClientId, Fingerprint, Height, MarketId, Millis, Pair,
+    fingerprint::shortened,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -73,6 +74,12 @@ impl Name {
     /// The two share a trace, which only an order heeds.
     pub fn of_order(self) -> Name {
         Name((u128::from_be_bytes(self.0) ^ 1).to_be_bytes())
+    }
+
+    /// What a cancel in one market bars, which is the tries in the markets of those two assets.
+    pub fn in_market(self, Pair { base, quote, .. }: Pair) -> Name {
+        let assets = (u128::from(base.0) << 16 | u128::from(quote.0)) << 2 | 2;
+        Name((u128::from_be_bytes(self.0) ^ assets).to_be_bytes())
     }
 
     pub fn for_action(self, action: &Action) -> Name {

@@ -81,10 +81,13 @@ impl Exchange {
     }
 
     /// Refuses an action that does not cite the last refusal under its client id, if it has one.
-    pub(super) fn check_try(&self, party: Party, request: &Request) -> Verdict {
+    pub(super) fn check_try(&self, party: Party, request: &Request, action: &Action) -> Verdict {
         let (Actions { names, tries, .. }, key) = (&self.actions, (&party.order).into());
         let named = (!request.extras.is_empty()).then(|| names.open.of(&key)).flatten();
-        named.map_or(Ok(()), |named| named.names().try_for_each(|name| tries.check(&name, request)))
+        let Some(named) = named else { return Ok(()) };
+        let pairs = action.limits().filter_map(|limit| self.cx.genesis.market(limit.market));
+        let mut all = named.names().chain(pairs.map(|pair| named.name.in_market(pair)));
+        all.try_for_each(|name| tries.check(&name, request))
     }
 
     /// Refuses a bar on a try that has not arrived, if that might have been answered as a repeat. So a

@@ -116,7 +116,7 @@ impl Exchange {
         }
         // These come last, since a library signs again by itself after a stale citation.
         if request.must_be_fresh(position) {
-            self.check_try(party, request)?;
+            self.check_try(party, request, action)?;
             self.cx.citations.check_recent(signing.seen)?;
         }
         if !request.extras.is_empty() {

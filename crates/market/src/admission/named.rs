@@ -19,7 +19,9 @@ impl Exchange {
     ) -> Verdict {
         let name = self.actions.names.of_order(&request.namer(), &named.client_id);
         let Some(order) = self.actions.names.bearer(name, self.cx.now) else {
-            self.actions.tries.note_refusal_under(&self.cx, name, out.height());
+            let pair = named.market.and_then(|market| self.cx.genesis.market(market));
+            let barred = pair.map_or(name, |pair| name.in_market(pair));
+            self.actions.tries.note_refusal_under(&self.cx, barred, out.height());
             return Err(Reason::UnknownClientId);
         };
         // It stands for a retry, which would have found the first order and no heir.

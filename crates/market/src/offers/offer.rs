@@ -134,6 +134,8 @@ pub const NEVER: Millis = Millis::MAX;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Activity {
     pub fee: Option<Fee>,
+    /// How far that rate is below the signed one (O2).
+    pub waived_ppm: u32,
     pub filled: Lots,
     /// Given back while the offer is closing.
     pub released: Lots,
@@ -157,6 +159,7 @@ pub struct Activity {
 
 const UNTOUCHED: Activity = Activity {
     fee: None,
+    waived_ppm: 0,
     filled: 0,
     released: 0,
     reserved: 0,

@@ -8,7 +8,7 @@ use crate::tables::Key;
 use harbourline_commit::Engine;
 use harbourline_types::limits::MAX_PAGE;
 use harbourline_types::{
-    Account, Action, ActionId, Balance, FillId, Holding, Joined, MAX_NEWCOMERS, MarketId,
+    Account, Action, ActionId, Balance, Fee, FillId, Holding, Joined, MAX_NEWCOMERS, MarketId,
     OrderDetail, Output, Query, Read, Reading, Record, Request, Tag, TimeInForce, Watermark, Which,
 };
 use serde::Serialize;
@@ -169,7 +169,9 @@ impl Exchange {
         OrderDetail {
             open: offer.view(self.cx.group),
             post_only: offer.flags.is_post_only(),
-            fee: offer.activity().fee,
+            // As it was signed, since an edit that keeps it must be the same in each try.
+            fee: (offer.activity().fee)
+                .map(|fee| Fee { ppm: fee.ppm + offer.activity().waived_ppm, ..fee }),
             placed_at: (offer.escrowed_at - u64::from(offer.ahead_ms)).min(self.cx.now),
             counted: offer.activity().counted,
             client_id: (self.actions.names.heirs.of(&offer.key))

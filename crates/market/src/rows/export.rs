@@ -34,7 +34,9 @@ impl Exchange {
         let offers = self.offers.frozen().flat_map(move |offer| {
             let signer = signer_row(offer.key.id(group), offer.signer);
             let fills = arrivals.remove(&offer.key);
-            std::iter::once(order_row(group, offer, fills)).chain(signer)
+            let ppm = offer.activity().waived_ppm;
+            let waived = (ppm > 0).then(|| Row::Waived(offer.key.id(group), ppm));
+            std::iter::once(order_row(group, offer, fills)).chain(signer).chain(waived)
         });
         let mut rest = vec![Row::Time(self.cx.now)];
         rest.extend(self.salts.0.map(Row::Salt));

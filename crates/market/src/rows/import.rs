@@ -134,6 +134,13 @@ impl Exchange {
             Row::Signer(order, key) => {
                 self.offers.update(self.offers.slot_of(&order)?, |offer| offer.signer = key)
             }
+            Row::Waived(order, ppm) => {
+                let slot = self
+                    .offers
+                    .slot_of(&order)
+                    .filter(|_| ppm <= harbourline_types::limits::MAX_FEE_PPM)?;
+                self.offers.update(slot, |offer| offer.activity_mut().waived_ppm = ppm)
+            }
             Row::Cancel { order, cancel } => {
                 self.cx.waits.cancels.entry(order).or_default().push(cancel);
                 self.put_under_way(&cancel.order, Stage::Cancelling(order));
@@ -219,6 +226,11 @@ impl Exchange {
         self.sweeps.staked.take_escrow_change();
         self.purges.count_all_sweeps(&self.sweeps.staked);
         self.finish_importing_orders();
+        if !self.cx.genesis.is_founder(self.cx.group) {
+            for offer in self.offers.frozen().filter(|it| it.signer == KeyMark::OWNER) {
+                self.accounts.doubt_signer(offer.owner, offer.receipt.height());
+            }
+        }
         self.offers.take_touched();
         for market in self.cx.markets_served() {
             self.cx.waits.set_timer(self.cx.now, Timer::Market(market));

@@ -227,6 +227,8 @@ pub enum Row {
         reduction: Party,
         size: Lots,
     },
+    /// The millionths of its signed fee that an order whose row came before does not pay (O2).
+    Waived(ActionId, u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

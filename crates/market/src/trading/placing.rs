@@ -10,8 +10,8 @@ use crate::offers::{Flags, NEVER, Offer, Slot};
 use crate::waiting::exposure::note_take;
 use harbourline_types::book::{Entry, Placing};
 use harbourline_types::{
-    ActionId, Atoms, Escrowed, Height, KeyMark, Limit, Millis, Order, Output, Party, PublicKey,
-    Reason, Record, Side,
+    Account, ActionId, Atoms, Escrowed, Fee, Height, KeyMark, Limit, Millis, Order, Output, Party,
+    PublicKey, Reason, Record, Side,
 };
 use serde::{Deserialize, Serialize};
 
@@ -54,12 +54,13 @@ impl Exchange {
         } else if let Some(old) = &order.replaces {
             return self.replace(party, (order, old), manner, out);
         }
-        let amount = money::escrow(&self.cx.genesis, limit, fee.as_ref());
+        let whole = money::escrow(&self.cx.genesis, limit, fee.as_ref());
+        let least = money::least_funds(&self.cx.genesis, limit, fee.as_ref());
         let rests = !Flags::arriving(order.tif).never_rests();
-        let owner = self.funded(&party.owner, amount)?;
-        let bond = if rests { self.room_for_offer(owner, amount)? } else { 0 };
+        let owner = self.funded(&party.owner, least)?;
+        let bond = if rests { self.room_for_offer(owner, whole)? } else { 0 };
         self.book_admits(&order.limit, rests)?;
-        self.escrow_order((party, owner), (order, named), (amount, bond), manner, out);
+        self.escrow_order((party, owner), (order, named), bond, manner, out);
         if rests {
             self.reduce_on_arrival(party, order.limit.market, out);
         }
@@ -104,19 +105,33 @@ impl Exchange {
         }
     }
 
+    /// The fee that `order` pays. The sale that empties an account pays only what is left (O2).
+    fn fee_within_funds(
+        &self,
+        (owner, account): (&Account, AccountNo),
+        order: &Order,
+    ) -> Option<Fee> {
+        let fee = order.fee?;
+        let funds =
+            self.accounts.balance(owner).free.saturating_sub(self.trading.edits.promised(account));
+        Some(fee.within(money::escrow(&self.cx.genesis, &order.limit, None), funds))
+    }
+
     /// Locks funds that have been checked, writes the receipt, and ends the running action. The order
     /// then awaits its ruling.
     pub(crate) fn escrow_order(
         &mut self,
         (party, account): (Party, AccountNo),
         (order, named): (&Order, Option<ActionId>),
-        (cost, bond): (Atoms, Atoms),
+        bond: Atoms,
         manner: Manner,
         out: &mut Output,
     ) -> Slot {
         let (Limit { market, side, price, lots }, flags) =
             (order.limit, Flags::arriving(order.tif));
         let (Party { order: id, owner }, rests) = (party, !flags.never_rests());
+        let fee = self.fee_within_funds((&owner, account), order);
+        let cost = money::escrow(&self.cx.genesis, &order.limit, fee.as_ref());
         let (amount, listed) = (cost + bond, rests.then_some(order.limit));
         let receipt = Escrowed { id, owner, amount, offer: listed, claiming: true };
         let date = self.date_of(&order.limit);
@@ -138,7 +153,8 @@ impl Exchange {
         };
         if order.fee.is_some() || bond > 0 {
             let activity = offer.activity_mut();
-            (activity.fee, activity.bond) = (order.fee, bond);
+            (activity.fee, activity.bond) = (fee, bond);
+            activity.waived_ppm = order.fee.zip(fee).map_or(0, |(signed, it)| signed.ppm - it.ppm);
         }
         self.accounts.lock(account, amount);
         self.accounts.count_offer(account, rests.into());

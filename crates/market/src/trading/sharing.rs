@@ -4,7 +4,7 @@
 //! on. What a replacement is promised of the free balance covers the rest, for any count of picks up to
 //! the most that its entry states. So no unfunded order enters a book.
 
-use harbourline_types::{Atoms, Fee, Genesis, Limit, Lots};
+use harbourline_types::{Atoms, Fee, Genesis, Limit, Lots, Side};
 
 /// Fees are in millionths. Sums in that unit do not round, so they are linear in the lots.
 const MILLION: i128 = 1_000_000;
@@ -16,6 +16,8 @@ pub struct Stake {
     pub size: Lots,
     /// The escrow of a lot, in millionths of an atom.
     rate: i128,
+    /// The same with no fee, if it is a sale.
+    bare_rate: Option<i128>,
 }
 
 impl Stake {
@@ -23,11 +25,20 @@ impl Stake {
     pub fn of(genesis: &Genesis, limit: &Limit, fee: Option<Fee>) -> Stake {
         let cost = genesis.pair(limit.market).cost(limit.side, limit.price, 1);
         let cost = i128::from(cost.expect("the whole cost was checked"));
-        Stake { size: limit.lots, rate: cost * (MILLION + fee.map_or(0, |fee| fee.ppm.into())) }
+        let rate = cost * (MILLION + fee.map_or(0, |fee| fee.ppm.into()));
+        let bare_rate = (limit.side == Side::Sell).then_some(cost * MILLION);
+        Stake { size: limit.lots, rate, bare_rate }
     }
 
     fn escrow(self, less: Lots) -> i128 {
         self.rate * i128::from(self.size.saturating_sub(less))
+    }
+
+    /// As [`Fee::least_funds`]. It is convex in the lots, so a shortfall is still greatest at an end.
+    fn least_funds(self, less: Lots) -> i128 {
+        let lots = i128::from(self.size.saturating_sub(less));
+        let least = |bare: i128| (bare * lots).max(self.rate * (lots - 1) + MILLION);
+        self.bare_rate.map_or(self.escrow(less), least)
     }
 }
 
@@ -58,7 +69,9 @@ fn atoms(millionths: i128) -> Atoms {
 impl Sharing {
     /// What the new order lacks if so many lots have been picked.
     fn shortfall(&self, picked: Lots) -> i128 {
-        self.new.escrow(if self.counts_picks { picked } else { 0 }) - self.old.escrow(picked)
+        let less = if self.counts_picks { picked } else { 0 };
+        let needs = if self.bond > 0 { Stake::escrow } else { Stake::least_funds };
+        needs(self.new, less) - self.old.escrow(picked)
     }
 
     /// The most that it can lack with up to `picked` lots picked.
@@ -93,7 +106,7 @@ impl Sharing {
 mod tests {
     use super::*;
     use crate::money;
-    use harbourline_types::{MarketId, Side, fixture};
+    use harbourline_types::{MarketId, fixture};
     use rand::{Rng, SeedableRng};
 
     #[test]
@@ -101,12 +114,13 @@ mod tests {
         let (genesis, _) = fixture::small_network(2, 1, 1);
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let (mut bounded, to) = (0, fixture::trader_key(0).public());
-        for _ in 0..20_000 {
+        for _ in 0..40_000 {
+            let side = if rng.random() { Side::Buy } else { Side::Sell };
             let [(old, old_fee), (new, new_fee)] = [(); 2].map(|()| {
                 let (price, lots) = (rng.random_range(95..105), rng.random_range(1..30));
                 let fee =
                     rng.random_bool(0.5).then(|| Fee { to, ppm: rng.random_range(0..50_000) });
-                (Limit { market: MarketId(0), side: Side::Buy, price, lots }, fee)
+                (Limit { market: MarketId(0), side, price, lots }, fee)
             });
             let filled = rng.random_range(0..old.lots);
             let sharing = Sharing {
@@ -120,14 +134,15 @@ mod tests {
             let promise = sharing.promise(rng.random_range(0..2_000));
             assert!(promise.most_picked >= filled + sharing.reserved, "{sharing:?}");
             bounded += usize::from(promise.most_picked < old.lots);
-            let escrow = |limit: Limit, fee: Option<Fee>, less: Lots| {
-                let lots = limit.lots.saturating_sub(less);
-                money::escrow(&genesis, &Limit { lots, ..limit }, fee.as_ref())
-            };
+            let less =
+                |limit: Limit, less| Limit { lots: limit.lots.saturating_sub(less), ..limit };
+            let needs = if sharing.bond > 0 { money::escrow } else { money::least_funds };
             for picked in filled..=promise.most_picked.min(old.lots - 1) {
-                let needed = escrow(new, new_fee, if sharing.counts_picks { picked } else { 0 });
+                let counted = if sharing.counts_picks { picked } else { 0 };
+                let needed = needs(&genesis, &less(new, counted), new_fee.as_ref());
                 let bond = if picked > filled && needed > 0 { sharing.bond } else { 0 };
-                let had = escrow(old, old_fee, picked) + promise.amount;
+                let had =
+                    money::escrow(&genesis, &less(old, picked), old_fee.as_ref()) + promise.amount;
                 assert!(needed + bond <= had, "{sharing:?}, {promise:?}, {picked}");
             }
         }

@@ -242,12 +242,12 @@ impl Exchange {
         let lots = edit.order.limit.lots.checked_sub(counted).filter(|lots| *lots > 0);
         let limit = Limit { lots: lots.ok_or(Reason::AlreadyFilled)?, ..edit.order.limit };
         let order = Order { limit, ..edit.order };
-        let cost = money::escrow(&self.cx.genesis, &limit, order.fee.as_ref());
         let bond = edit.vacated.filter(|_| order.tif != TimeInForce::Ioc).map_or(0, |old| old.bond);
+        let needs = if bond > 0 { money::escrow } else { money::least_funds };
+        let cost = needs(&self.cx.genesis, &limit, order.fee.as_ref());
         let promised = self.trading.edits.promised(edit.owner);
         self.accounts.funded(&party.owner, cost.saturating_add(bond).saturating_add(promised))?;
-        let slot =
-            self.escrow_order((party, edit.owner), (&order, None), (cost, bond), edit.manner, out);
+        let slot = self.escrow_order((party, edit.owner), (&order, None), bond, edit.manner, out);
         if counted > 0 || edit.is_cancelling {
             self.offers.update(slot, |offer| {
                 offer.activity_mut().counted = counted;

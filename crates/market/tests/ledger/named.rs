@@ -76,6 +76,19 @@ fn the_first_try_is_taken_back_though_its_retry_never_arrived() {
 }
 
 #[test]
+fn a_cancel_in_another_market_bars_no_try() {
+    let mut s = Script::new(3, 1);
+    let other = s.genesis.founding_markets().find(|it| *it != MarketId(0));
+    assert!(other.is_some());
+    let held = with(&mut s, quote(), Extra::ClientId(ask()));
+    let cancel = Action::CancelNamed { order: NamedOrder::new(ask(), other).into() };
+    assert!(is_unknown(answer_to(&mut s, 0, cancel)));
+    let late = s.submit(0, &held);
+    assert_eq!(s.outcome(late), Ok(0));
+    s.finish();
+}
+
+#[test]
 fn a_try_that_is_on_its_way_is_barred_and_a_later_one_runs() {
     for action in [cancel(), reduce(4)] {
         let mut s = Script::new(2, 1);

@@ -149,11 +149,13 @@ fn a_newcomer_tells_a_stop_by_a_key_that_has_lost_its_grant_from_one_that_never_
 }
 
 #[test]
-#[should_panic(expected = "its stop passes for a stranger's")]
-fn known_issue_a_stop_leaves_out_a_newcomer_whose_rows_have_lost_the_revocation() {
+fn a_stop_fails_in_a_newcomer_whose_rows_may_have_lost_its_keys_revocation() {
     use harbourline_market::rows::Row;
     let mut s = network();
     s.approve(&[0, 1, 2], &newcomer(TIN, "TIN"));
+    // Format 5 kept no offer's signer, so this stands for the key's.
+    let market = s.open(TIN, BASE);
+    s.rest(0, within(market, sell(7, 3)));
     for action in [Action::GrantKey { key: account(1) }, Action::RevokeKey { key: account(1) }] {
         let id = s.act(0, TIN, action);
         assert!(s.outcome(id).is_ok());

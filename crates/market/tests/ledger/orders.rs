@@ -64,6 +64,30 @@ fn a_fee_is_escrowed_on_top_and_rounds_down_in_each_trade() {
 }
 
 #[test]
+fn the_sale_that_empties_an_account_pays_the_fee_that_is_left_and_can_be_moved() {
+    // Sizes come in steps of 10, and the whole fee on 50 steps is 25.
+    for (held, lots, paid) in [(10, 1, 0), (500, 50, 0), (519, 50, 19), (525, 50, 25)] {
+        let (mut s, fee) = (Script::new(2, 3), Some(Fee { to: account(2), ppm: 50_000 }));
+        let sale = |price, lots| Order { fee, ..Order::new(sell(price, lots), Gtc) };
+        s.act(0, BASE, Action::Transfer { to: account(1), amount: FUNDS - held });
+        let greedy = s.order(0, sale(9, held / 10 + 1));
+        assert_eq!(s.outcome(greedy), Err(Reason::InsufficientFunds));
+        // One step less leaves something over only with a holding of over 514.
+        if held == 500 {
+            let larger = s.order(0, sale(9, lots));
+            assert_eq!(s.outcome(larger), Err(Reason::InsufficientFunds));
+            continue;
+        }
+        let old = s.order(0, sale(9, lots));
+        let new = s.order(0, Order { replaces: Some(old), ..sale(8, lots) });
+        assert_eq!((s.outcome(old), s.outcome(new)), (Ok(0), Ok(0)), "{held}");
+        s.order(1, Order::new(buy(8, lots), Gtc));
+        s.finish();
+        assert_eq!((s.holds(0, BASE), s.holds(2, BASE)), ((-(FUNDS as i64), 0), (paid, 0)));
+    }
+}
+
+#[test]
 fn a_replacement_reuses_the_old_escrow_or_changes_nothing() {
     let mut s = Script::new(2, 1);
     let replace = |old, lots| Order { replaces: Some(old), ..Order::new(sell(8, lots), Gtc) };
