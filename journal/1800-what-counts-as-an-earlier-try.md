@@ -15,7 +15,7 @@ A call that sends nothing says nothing of an earlier try, so it gave the id of o
 
 ## The rule
 
-An earlier try is an action of this client that has no outcome, could run, and has the call's client id and the terms that it states. `only_asks` names the actions that cannot run, and `Tries::under_way` is the one place that leaves them out. `calls/src/repeats.rs` compares market, side, size, price, payee and what is replaced, so the asset and the kind need no filter. It does not compare a memo, fee, cost or expiry. The context's list of names is gone.
+An earlier try is an action of this client that has no outcome, could run, and has the call's client id and the terms that it states. `only_asks` names the actions that cannot run, and `Tries::under_way` is the one place that leaves them out. `calls/src/repeats.rs` compares market, side, size, price, payee and what is replaced, so the asset and the kind need no filter. At first it compared no memo, fee, cost or expiry, [which was a mistake](bugs/unsent-order-of-another-cost-is-called-filled.md). The context's list of names is gone.
 
 ## Another program
 

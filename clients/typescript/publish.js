@@ -10,7 +10,7 @@ if (!readFileSync(released).equals(readFileSync(vendored))) throw new Error(`${v
 
 rmSync("site", { recursive: true, force: true });
 mkdirSync("site/core", { recursive: true });
-const bundle = { bundle: true, minify: true, splitting: true, format: "esm", outdir: "site/page", metafile: true };
+const bundle = { bundle: true, minify: true, splitting: true, format: "esm", outdir: "site/page", metafile: true, external: ["../core/inline.js"] };
 const { metafile } = await build({ entryPoints: ["page/main.js", "page/style.css"], ...bundle });
 copyFileSync("page/icon.svg", "site/page/icon.svg");
 copyFileSync("core/core_bg.wasm", "site/core/core_bg.wasm");

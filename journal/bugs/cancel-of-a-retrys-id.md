@@ -1,6 +1,6 @@
 # A cancel of a retry's id left the order open
 
-**Partly fixed:** for a retry that its group has had, and for any retry in the client that sent it. Another program must [cancel by client id](../912-cancelling-by-client-id.md) if the retry never arrived. The expected failure is `known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived`.
+**Partly fixed:** for a retry that its group has had, and for any retry in the client that sent it. If the retry never arrived, another program is told to [cancel by client id](../912-cancelling-by-client-id.md). The expected failure is `known_issue_the_ledger_cannot_follow_a_retry_that_never_arrived`.
 
 **Found by** reading, in an independent test of the clients.
 
@@ -69,3 +69,11 @@ Against format 6, the Rust sender of a retry that never arrived also got `NotUpg
 The search for a retry that ran in format 5 stays deleted, since clients now need format 6 or 7. Such a retry has no row, so after an upgrade from format 5 only its sender or the client id finds the order.
 
 The tests are those under "Test" above, `test_old_retries.py`, `upgrading::early_clients` and `test_another_program_takes_back_the_first_try_by_a_retrys_id`.
+
+## Another program is no longer told that nothing is open
+
+An id [now shows whether it had a client id](../1800-what-counts-as-an-earlier-try.md). If the cancel of such an id finds nothing, and that id never ran, the client reads the account's open orders. If one with a client id is old enough to be the first try, the call ends in `cannot_tell`, and says to cancel by the client id.
+
+It cannot go on by itself. More bits of the id could be made to fit the client id, but eight of them cost 256 hashes for each order, and would still end one stranger among 256 open orders.
+
+That costs two reads for such a miss. The test is `test_another_program_is_not_told_that_a_lost_retry_left_nothing_open`.

@@ -104,7 +104,7 @@ class Maker:
     async def requote(self) -> None:
         """A quote can be taken until it has ended, so only then is its successor worked out."""
         armed = Instant.now()
-        await self.client.cancel_all_orders_after(SWITCH_MS, self.assets)
+        await self.client.cancel_all_orders_after(SWITCH_MS, self.assets, own_orders=True)
         resting = await self.client.fetch_open_orders(self.market.symbol)
         wanted = {(it.side, it.price, it.amount) for it in self.quotes()}
         kept = [it for it in resting if (it.side, it.price, it.remaining) in wanted]
@@ -145,7 +145,6 @@ class Maker:
                 task.cancel()
         # This also ends any quote that a broker is still holding up.
         print(f"cancelled {await self.client.cancel_all_orders(self.market.symbol)} orders")
-        await self.client.cancel_all_orders_after(0, self.assets)
 
 
 def positive(text: str) -> Decimal:

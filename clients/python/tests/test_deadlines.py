@@ -4,7 +4,6 @@ import asyncio
 import time
 from contextlib import aclosing
 
-import pytest
 from conftest import Dev, Shown, known
 from liar import Json, Liar, parts
 
@@ -13,21 +12,20 @@ import harbourline as hl
 MARKET = "BTC/EUR"
 
 
-@known("it fails only at its timeout")
-async def test_known_issue_a_watch_soon_says_that_its_book_may_be_old(dev: Dev, liar: Liar) -> None:
+async def test_a_watch_soon_says_that_its_book_may_be_old(dev: Dev, liar: Liar) -> None:
     async with (
         hl.Reader(dev.network, [liar.url], timeout=60) as reader,
         aclosing(reader.watch_order_book(MARKET)) as books,
     ):
-        await anext(books)
+        while not (await anext(books)).consistent:
+            pass
         liar.lie = lambda _: None
-        try:
-            async with asyncio.timeout(5):
-                with pytest.raises(hl.Unavailable):
-                    async for _ in books:
-                        pass
-        except TimeoutError:
-            raise Shown from None
+        async with asyncio.timeout(5):
+            while (await anext(books)).consistent:
+                pass
+        liar.heal()
+        while not (await anext(books)).consistent:
+            pass
 
 
 @known("it waits 8 s before it dials again")

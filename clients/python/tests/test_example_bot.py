@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager
 from functools import partial
 from pathlib import Path
 
-from conftest import Dev, NewTrader, Shown, known, secret
+from conftest import Dev, NewTrader, secret
 from liar import Call, Liar
 
 import harbourline as hl
@@ -120,8 +120,7 @@ async def test_a_bot_counts_what_is_taken_while_it_cancels(
         assert "quoting sell" in await bot.line_with("quoting")
 
 
-@known("both renew the account's switch")
-async def test_known_issue_a_dead_bots_bid_ends_beside_another_bot(
+async def test_a_dead_bots_bid_ends_beside_another_bot(
     dev: Dev, trader: NewTrader, tmp_path: Path
 ) -> None:
     owner = await trader()
@@ -129,5 +128,21 @@ async def test_known_issue_a_dead_bots_bid_ends_beside_another_bot(
         async with bot_of(owner, dev, tmp_path):
             pass
         await until_a_switch_would_have_fired(owner, (await owner.fetch_balance())["EUR"].timestamp)
-        if await owner.fetch_open_orders(MARKET):
-            raise Shown
+        assert await owner.fetch_open_orders(MARKET) == []
+        async with asyncio.timeout(30):
+            while not await owner.fetch_open_orders("GOLD/EUR"):
+                pass
+
+
+async def test_a_clients_own_switch_ends_what_it_signs_later_and_nobody_elses(
+    dev: Dev, trader: NewTrader
+) -> None:
+    owner = await trader()
+    kept = await owner.create_order(MARKET, "limit", "sell", "0.1", 90_000)
+    async with hl.Client(dev.network, dev.urls, owner._key) as bot:
+        await bot.cancel_all_orders_after(8000, ["BTC"], own_orders=True)
+        await bot.cancel_all_orders("GOLD/EUR")
+        await bot.create_order(MARKET, "limit", "sell", "0.1", 91_000)
+    async with asyncio.timeout(30):
+        while [it.id for it in await owner.fetch_open_orders(MARKET)] != [kept.id]:
+            pass

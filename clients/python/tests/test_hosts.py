@@ -1,17 +1,17 @@
 """The client inside programs that exit, patch Python, or are badly set up."""
 
 import asyncio
-import inspect
 import json
 import logging
 import socket
 import subprocess
 import sys
+from contextlib import aclosing
 from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Dev, NewTrader, Shown, ccxt_config, known
+from conftest import Dev, NewTrader, ccxt_config
 from liar import Liar
 
 import harbourline as hl
@@ -56,43 +56,61 @@ threading.Thread(target=trade).start()
 """
 
 
-@known("names are looked up by an executor, which has shut down")
-async def test_known_issue_a_thread_that_outlives_main_connects_by_name(
-    dev: Dev, trader: NewTrader
-) -> None:
+async def test_a_thread_that_outlives_main_connects_by_name(dev: Dev, trader: NewTrader) -> None:
     by_name = dev.urls[0].replace("127.0.0.1", "localhost")
-    settings = ccxt_config(dev, await trader(), brokers=[by_name]) | {"timeout": 2000}
-    output = await output_of(VENUE + OUTLIVES_MAIN, settings)
-    if "after interpreter shutdown" in output:
-        raise Shown
-    assert output == "2.0\n"
+    settings = ccxt_config(dev, await trader(), brokers=[by_name])
+    assert await output_of(VENUE + OUTLIVES_MAIN, settings) == "2.0\n"
 
 
-@known("it has no session")
-async def test_known_issue_freqtrade_sees_that_the_exchange_needs_closing(exchange: Any) -> None:
+SIGNALLED = """
+import asyncio, os, signal, threading
+is_handled, disconnect = threading.Event(), venue._disconnect
+
+def handle(*_):
+    is_handled.set()
+    print(venue.cancel_all_orders() is not None)
+
+async def slowly():
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+    await asyncio.to_thread(is_handled.wait)
+    await disconnect()
+
+signal.signal(signal.SIGUSR1, handle)
+venue._disconnect = slowly
+venue.close()
+"""
+
+
+async def test_a_signal_handler_can_cancel_during_a_close(dev: Dev, trader: NewTrader) -> None:
+    owner = await trader()
+    assert await output_of(VENUE + SELLS + SIGNALLED, ccxt_config(dev, owner)) == "True\n"
+    assert await owner.fetch_open_orders() == []
+
+
+async def test_freqtrade_sees_that_the_exchange_needs_closing(exchange: Any) -> None:
     await (venue := await exchange()).load_markets()
-    if not venue.session:
-        raise Shown
+    assert venue.session
+    await venue.close()
+    assert not venue.session
 
 
-@known("why a socket ended does not reach the core")
-async def test_known_issue_a_failed_connection_names_its_cause(dev: Dev, liar: Liar) -> None:
+async def test_a_failed_connection_names_its_cause(dev: Dev, liar: Liar) -> None:
     async def failure(url: str) -> str:
         async with hl.Reader(dev.network, [url], timeout=1) as reader:
             with pytest.raises(hl.Unavailable) as raised:
                 await reader.fetch_order_book("BTC/EUR")
-        return str(raised.value).replace(url.removeprefix("http://"), "")
+        return str(raised.value)
 
     liar.go_down()
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
-        refused = await failure(f"http://127.0.0.1:{closed.getsockname()[1]}")
-    if await failure(liar.url) == refused:
-        raise Shown(refused)
+        refused = await failure(f"http://me:secret@127.0.0.1:{closed.getsockname()[1]}")
+    assert "Cannot connect" in refused
+    assert "secret" not in refused
+    assert "WebSocket with HTTP 5" in await failure(liar.url)
 
 
-@known("the core's warnings do not reach Python")
-async def test_known_issue_a_roster_that_cannot_be_saved_is_told_of(
+async def test_a_roster_that_cannot_be_saved_is_told_of(
     dev: Dev, tmp_path: Path, caplog: pytest.LogCaptureFixture
 ) -> None:
     # Root could write to a folder that is merely read-only.
@@ -100,12 +118,26 @@ async def test_known_issue_a_roster_that_cannot_be_saved_is_told_of(
     network = hl.Network(dev.genesis.read_text(), folder / "roster.json")
     async with hl.Reader(network, dev.urls) as reader:
         await reader.fetch_order_book("BTC/EUR")
-    if not any(it.name == "harbourline" and it.levelno >= logging.WARNING for it in caplog.records):
-        raise Shown
+    assert any(it.levelno == logging.WARNING and "roster" in it.message for it in caplog.records)
 
 
-@known("they take no `after`")
-def test_known_issue_watches_of_orders_and_balances_resume() -> None:
-    watches = hl.Client.watch_orders, hl.Client.watch_balance
-    if not all("after" in inspect.signature(it).parameters for it in watches):
-        raise Shown
+async def test_watches_of_orders_and_balances_resume(trader: NewTrader) -> None:
+    client = await trader()
+    start, began = (await client.fetch_balance())["BTC"], client._core.now()
+    asks = [hl.OrderRequest("BTC/EUR", "sell", "0.1", 90_000 + 10 * it) for it in range(3)]
+    await client.create_orders(asks)
+    await client.create_order("BTC/EUR", "limit", "buy", "0.1", 10)
+    await client.cancel_all_orders()
+    seen, cursor = list[tuple[str, str | None]](), None
+    async with asyncio.timeout(60):
+        while len(seen) < 8:
+            async with aclosing(client.watch_orders("BTC/EUR", cursor, began=began)) as orders:
+                order = await anext(orders)
+            seen.append((order.id, order.status))
+            cursor = order.cursor
+    assert set(seen) == {(id, status) for id, _ in seen for status in ("open", "canceled")}
+    assert len(set(seen)) == 8
+    async with aclosing(client.watch_balance("BTC", start.sequence)) as balances:
+        missed = await anext(balances)
+    assert missed.sequence == start.sequence + 1
+    assert missed.free < start.free

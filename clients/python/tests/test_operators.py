@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -191,3 +192,9 @@ async def test_known_issue_a_key_can_read_what_it_has_bought(
             await bot.fetch_balance(["BTC"])
         except hl.Private as error:
             raise Shown from error
+
+
+async def test_a_network_that_is_given_as_text_keeps_a_roster(dev: Founded, tmp_path: Path) -> None:
+    async with hl.Reader(hl.Network(dev.genesis.read_text()), dev.urls) as reader:
+        await reader.fetch_order_book(MARKET)
+    assert len(os.listdir(tmp_path / "harbourline")) > 0

@@ -1,10 +1,9 @@
 """Client ids are separate in each asset, so a bid and an ask may have the same (O9)."""
 
 import asyncio
-from contextlib import suppress
 
 import pytest
-from conftest import NewTrader
+from conftest import Dev, NewTrader
 from liar import Call, Liar, after, denying
 
 import harbourline as hl
@@ -85,23 +84,64 @@ async def test_a_silent_group_stops_no_cancel_and_is_named(
     assert (await client.fetch_order(ask.id)).status == "canceled"
 
 
-async def test_a_group_that_cannot_be_read_is_sent_the_cancel_too(
-    trader: NewTrader, liar: Liar
+@pytest.mark.parametrize("unread", [(0,), (1,), (0, 1)])
+async def test_a_group_that_cannot_be_read_is_asked_by_an_action(
+    trader: NewTrader, liar: Liar, unread: tuple[int, ...]
 ) -> None:
-    client = await trader([liar.url], timeout=3)
-    bid = await client.create_order(MARKET, "limit", "buy", 1, 900, client_id="two")
+    client = await trader([liar.url], timeout=10)
+    await client.create_order(MARKET, "limit", "buy", 1, 900, client_id="two")
     await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="two")
     ask = await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="one")
-    liar.instead["Orders"] = denying("overloaded", int(bid.id.split("-")[0]))
+    liar.instead["Orders"] = denying("overloaded", *(unread if len(unread) == 1 else ()))
     assert (await client.cancel_order_by_client_id("one", MARKET)).id == ask.id
-    with pytest.raises(hl.Conflict, match="each has been taken back"):
+    with pytest.raises(hl.BadRequest, match="two open orders"):
         await client.cancel_order_by_client_id("two", MARKET)
     liar.heal()
-    assert await client.fetch_open_orders() == []
+    assert [it.remaining for it in await client.fetch_open_orders()] == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=hl.Refused)
-async def test_known_issue_a_cancel_that_finds_nothing_bars_another_markets_order(
+async def test_a_clients_own_order_is_cancelled_long_before_a_silent_group_is_given_up(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=60)
+    ask = await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
+    is_back, eur = asyncio.Event(), [it.symbol for it in dev.network.assets].index("EUR")
+
+    async def held(call: Call) -> None:
+        if eur in (call.group, *(it["group"] for it in call.ids or ())):
+            await is_back.wait()
+        await call.relay()
+
+    liar.instead = dict.fromkeys(("request", "Orders"), held)
+    cancelling = asyncio.ensure_future(client.cancel_order_by_client_id("1", MARKET))
+    async with hl.Client(dev.network, dev.urls, client._key) as judge, asyncio.timeout(7):
+        while await judge.fetch_open_orders(MARKET):
+            pass
+    is_back.set()
+    assert (await cancelling).id == ask.id
+
+
+async def test_another_program_is_not_told_that_a_lost_retry_left_nothing_open(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=3)
+    first = await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
+    ended = await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="2")
+    await client.cancel_order(ended.id)
+    liar.hold_requests()
+    with pytest.raises(hl.OutcomeUnknown) as lost:
+        await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
+    async with hl.Client(dev.network, dev.urls, client._key) as other:
+        with pytest.raises(hl.OutcomeUnknown, match="by its client id"):
+            await other.cancel_order(lost.value.id)
+        with pytest.raises(hl.OrderNotFound):
+            await other.cancel_order(ended.id)
+        assert (await other.cancel_order_by_client_id("1", MARKET)).id == first.id
+        with pytest.raises(hl.OrderNotFound):
+            await other.cancel_order(lost.value.id)
+
+
+async def test_a_cancel_that_finds_nothing_bars_no_other_markets_order(
     trader: NewTrader, liar: Liar
 ) -> None:
     client = await trader([liar.url])
@@ -114,17 +154,3 @@ async def test_known_issue_a_cancel_that_finds_nothing_bars_another_markets_orde
         await client.cancel_order_by_client_id("ask", MARKET)
     await liar.deliver(held[0])
     await placing
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-async def test_known_issue_a_cancel_that_can_read_nothing_changes_one_of_two_orders(
-    trader: NewTrader, liar: Liar
-) -> None:
-    client = await trader([liar.url])
-    await client.create_order(MARKET, "limit", "buy", 1, 900, client_id="1")
-    await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="1")
-    liar.instead["Orders"] = denying("overloaded")
-    with suppress(hl.HarbourlineError):
-        await client.cancel_order_by_client_id("1", MARKET)
-    liar.heal()
-    assert len(await client.fetch_open_orders()) == 2

@@ -1,7 +1,6 @@
 """A group that says nothing holds up only what needs it."""
 
 import asyncio
-from contextlib import suppress
 
 import pytest
 from conftest import Dev, NewTrader
@@ -81,19 +80,18 @@ async def test_a_cancel_by_the_client_id_of_an_ended_order_needs_no_third_group(
         await client.cancel_order_by_client_id("bid", MARKET)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-async def test_known_issue_a_cancel_with_no_market_does_not_name_a_silent_third_group(
+async def test_a_cancel_with_no_market_names_a_silent_third_group(
     dev: Dev, trader: NewTrader, liar: Liar
 ) -> None:
     client = await trader([liar.url], timeout=3)
     await client.create_order(MARKET, "limit", "sell", 1, 90_000, client_id="ask")
-    gold = await client.create_order("GOLD/EUR", "limit", "sell", 1, 90_000, client_id="ask")
+    await client.create_order("GOLD/EUR", "limit", "sell", 1, 90_000, client_id="ask")
     cut_off(dev, liar, "GOLD")
     liar.instead["Orders"] = liar.instead["request"]
-    with suppress(hl.OutcomeUnknown, hl.Unavailable):
+    with pytest.raises(hl.OutcomeUnknown, match="the GOLD group has not said"):
         await client.cancel_order_by_client_id("ask")
-        liar.heal()
-        assert gold.id not in [it.id for it in await client.fetch_open_orders()]
+    liar.heal()
+    assert [it.symbol for it in await client.fetch_open_orders()] == ["GOLD/EUR"]
 
 
 async def test_a_market_order_whose_book_stalls_holds_up_no_other_market(

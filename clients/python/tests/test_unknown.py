@@ -3,6 +3,7 @@
 import asyncio
 from decimal import Decimal
 from functools import partial
+from typing import Any
 
 import pytest
 from conftest import Dev, NewTrader
@@ -47,6 +48,30 @@ async def test_a_retry_that_is_not_sent_does_not_advise_signing_anew(
         await buy()
     assert retry.value.id == first.value.id
     assert "try again" not in str(retry.value)
+
+
+@pytest.mark.parametrize("differs", ["cost", "fee", "time_in_force"])
+async def test_an_unsent_order_with_other_terms_does_not_get_an_earlier_ones_id(
+    trader: NewTrader, liar: Liar, differs: str
+) -> None:
+    client, maker = await trader([liar.url], timeout=2), await trader()
+    await maker.create_order(MARKET, "limit", "sell", 1, 10)
+    await client.fetch_balance()
+    liar.hold_requests()
+    buy = partial(client.create_order, MARKET, "market", "buy", client_id="buy", cost=5)
+    with pytest.raises(hl.OutcomeUnknown) as first:
+        await buy()
+    liar.instead["Book"] = silence
+    other: dict[str, Any] = {
+        "cost": 9,
+        "fee": hl.BrokerFee(maker.account, 9),
+        "time_in_force": "FOK",
+    }
+    with pytest.raises(hl.Unavailable):
+        await buy(**{differs: other[differs]})
+    with pytest.raises(hl.OutcomeUnknown) as retry:
+        await buy()
+    assert retry.value.id == first.value.id
 
 
 async def test_a_reduction_is_not_called_a_cancel_while_reads_are_slow(

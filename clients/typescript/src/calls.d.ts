@@ -116,7 +116,7 @@ export interface Streams {
   /** Each change to the account in one asset, once and in order. */
   watchAccount(params: AccountWatch): Stream<Change>;
   /** The balance now, and after each change. */
-  watchBalance(params: InAsset): Stream<Balance>;
+  watchBalance(params: AccountWatch): Stream<Balance>;
   watchMyTrades(params: TradeWatch): Stream<Trade>;
   /** Each order whenever it changes. */
   watchOrders(params?: OrderWatch): Stream<WatchedOrder>;
@@ -215,7 +215,7 @@ market: string | null, status: Status,
 /**
  * It is known from a cancel.
  */
-filledLots: number | null, changedAt: number, };
+filledLots: number | null, changedAt: number, cursor: string | null, };
 
 export type Batch = { actions: Array<Step>, };
 
@@ -356,7 +356,7 @@ reason: string | null,
  */
 certificate: string | null,
 /**
- * For a stream of trades, the `after` from which another misses and repeats nothing.
+ * For a stream of trades or orders, the `after` from which another misses and repeats nothing.
  */
 resume: string | null,
 /**
@@ -451,8 +451,6 @@ export type HolderQuery = { clientId: string, market: string, side: Side,
  */
 bars?: boolean, };
 
-export type InAsset = { asset: string, };
-
 export type InAssets = {
 /**
  * By default, all.
@@ -483,7 +481,7 @@ export type Intent = { id: string, kind: IntentKind, account: string, clientId: 
  */
 text: string, };
 
-export type IntentKind = "order" | "transfer" | "cancel" | "setting";
+export type IntentKind = "order" | "transfer" | "cancel" | "setting" | "question";
 
 export type LastTrade = { trade: PublicTrade | null,
 /**
@@ -701,7 +699,11 @@ reason: string | null, placedAt: number, changedAt: number,
 /**
  * Undecided fills that may have filled some of it, or of the order that it replaced.
  */
-inDoubt: Array<string>, };
+inDoubt: Array<string>,
+/**
+ * In a watch, the `after` from which another goes on.
+ */
+cursor: string | null, };
 
 export type OrderBook = { market: string,
 /**
@@ -713,7 +715,7 @@ bids: Array<Level>, asks: Array<Level>,
  */
 bidsSequence: string, asksSequence: string, time: number,
 /**
- * False if it is crossed, but its halves may never have stood so together.
+ * False if it is crossed, but its halves may never have stood so together, or if a watch may be over 2.5 s behind.
  */
 isConsistent: boolean,
 /**
@@ -760,7 +762,11 @@ export type OrderWatch = {
 /**
  * By default all, also in assets that join later.
  */
-market?: string, };
+market?: string,
+/**
+ * An order's `cursor`, or an error's `resume`. By default it starts from now.
+ */
+after?: string, };
 
 export type Orders = {
 /**
@@ -906,7 +912,7 @@ total: string,
  */
 fee: Money,
 /**
- * The fee's rate. It is lower for the sale that empties `available`, which must then be sent with it.
+ * The fee's rate. It is lower for the sale that empties `available`.
  */
 feePpm: number | null,
 /**
@@ -1123,7 +1129,11 @@ afterMs?: number,
 /**
  * By default all, and any that joins later.
  */
-assets?: Array<string>, };
+assets?: Array<string>,
+/**
+ * Covers only this client's orders, so no other program renews it. It needs `assets`, and cannot be turned off.
+ */
+ownOrders?: boolean, };
 
 export type Take = {
 /**

@@ -22,7 +22,7 @@ import { badRequest } from "./errors.js";
  * @typedef {object} Handle
  * @property {string | null} account With the capital letters that are its checksum.
  * @property {(caller: Caller) => Promise<Client>} as Another client on the same connection, with these settings changed. A new signer acts for its own account, unless you name one.
- * @property {() => Promise<(Intent & {signedAt: number})[]>} unfinished The account's orders and transfers that were signed with this store, and whose outcome no call has told. Pass each id to `resolve`.
+ * @property {() => Promise<(Intent & {signedAt: number})[]>} unfinished The account's orders and transfers that were signed with this store, and whose outcome no call has told. Pass each id to `resolve`. One whose record is damaged has no `account`, and is listed for all.
  * @property {() => void} close Ends the connection, for all clients that share it. An action that is under way may still run.
  * @property {Promise<string>} closed Says why it has ended.
  */
@@ -41,7 +41,7 @@ async function clientFor(connection, caller) {
   const handle = {
     account,
     as: (changes) => clientFor(connection, { ...caller, ...("signer" in changes && { account: undefined }), ...changes }),
-    unfinished: async () => (await connection.unfinished()).filter((it) => it.account === account),
+    unfinished: async () => (await connection.unfinished()).filter((it) => it.account === account || !it.account),
     close: () => connection.close("the client has been closed"),
     closed: connection.closed,
   };

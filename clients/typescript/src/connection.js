@@ -30,6 +30,8 @@ export class Connection {
   #waiters = new Map();
   /** @type {Map<string, Signer>} */
   #signers = new Map();
+  /** Why the store has kept actions from being signed. @type {Map<string, string>} */
+  #unstored = new Map();
   /** @type {string | undefined} */
   #whyClosed;
   /** @type {(why: string) => void} */
@@ -71,8 +73,12 @@ export class Connection {
     const id = ++this.#count;
     const ready = (async () => void (await this.#start(id, caller, name, params)))();
     let [hasEnded, last] = [false, ready.catch(() => {})];
+    /** @type {string | undefined} */
+    let sent;
     const stop = () => {
       if (!hasEnded && !this.#whyClosed) this.#send({ stop: id });
+      // Its caller has left before the answer. It stays unfinished only while nobody can learn that.
+      if (!hasEnded && sent) this.call(caller, "resolve", { id: sent, byItself: true }).catch(() => {});
       hasEnded = true;
       this.#waiters.get(id)?.resolve({ done: true });
       this.#waiters.delete(id);
@@ -82,8 +88,11 @@ export class Connection {
       try {
         if (!hasEnded) await ready;
         const { result, done } = hasEnded ? { done: true } : await this.#ask(id, name, { next: id });
+        if (result?.step === "sent") sent = result.id;
         if (!done) return { value: result, done: false };
+        sent = undefined;
       } catch (error) {
+        sent = undefined;
         stop();
         throw error;
       }
@@ -117,13 +126,20 @@ export class Connection {
    * @param {string} id
    */
   async ownerOf(id) {
-    return /^[\w-]+$/.test(id) ? (await this.#kept(this.journal + id))?.account : undefined;
+    return /^[\w-]+$/.test(id) ? (await this.#kept(this.journal + id))?.account || undefined : undefined;
   }
 
   /** @type {(key: string) => Promise<(Intent & {signedAt: number}) | undefined>} */
   async #kept(key) {
     const text = await this.#store.get(key);
-    return text ? JSON.parse(text) : undefined;
+    if (typeof text !== "string") return undefined;
+    try {
+      const kept = JSON.parse(text);
+      if (typeof kept.id === "string") return kept;
+    } catch {
+      // It may have run all the same, and its key has its id.
+    }
+    return { id: key.slice(this.journal.length), kind: "order", account: "", clientId: null, text: "an order or transfer whose record is damaged", signedAt: 0 };
   }
 
   /** @type {(id: number, caller: Caller, name: string, params?: object) => Promise<Reply>} */
@@ -173,6 +189,10 @@ export class Connection {
     const { id = 0, settled = [] } = /** @type {{id?: number, settled?: string[]}} */ (message);
     const waiter = this.#waiters.get(id);
     this.#waiters.delete(id);
+    for (const action of settled) {
+      if (message.error?.code === "not_sent") message.error.message = this.#unstored.get(action) ?? message.error.message;
+      this.#unstored.delete(action);
+    }
     // If nobody is told of an outcome, the action stays unfinished.
     if (!waiter) return;
     const forget = async (/** @type {string} */ action) => this.#store.delete(this.journal + action);
@@ -188,7 +208,11 @@ export class Connection {
     let signature = null;
     try {
       const kept = actions.filter(({ kind }) => kind === "order" || kind === "transfer");
-      await Promise.all(kept.map((it) => this.#store.set(this.journal + it.id, JSON.stringify({ ...it, signedAt: Date.now() }))));
+      const written = kept.map(async (it) => this.#store.set(this.journal + it.id, JSON.stringify({ ...it, signedAt: Date.now() })));
+      await Promise.all(written).catch((error) => {
+        actions.forEach((it) => this.#unstored.set(it.id, `nothing was sent, since the store cannot be written: ${messageOf(error)}`));
+        throw error;
+      });
       const signed = await this.#signers.get(key)?.sign(fromHex(message), actions);
       signature = signed ? toHex(signed) : null;
     } catch (error) {

@@ -16,8 +16,24 @@ const listeners = new Set();
 /** @type {string | undefined} */
 let fault;
 
-/** @type {(platform: Platform, url: string, listener: (frame?: Uint8Array) => void) => {send(frame: Uint8Array): void, close(): void}} */
-function openSocket(platform, url, listener) {
+/** @type {(error: unknown) => string} */
+const causeOf = (error) => (error instanceof AggregateError ? error.errors.map(messageOf).join(", ") : messageOf(error));
+
+/**
+ * A bundler may have moved this module away from the core's file. It then takes the copy that is a module.
+ * @param {Platform} platform
+ */
+async function loadCore(platform) {
+  try {
+    await load({ module_or_path: platform.read(new URL("../core/core_bg.wasm", import.meta.url)) });
+  } catch (error) {
+    const inline = await import("../core/inline.js").catch(() => Promise.reject(error));
+    await load({ module_or_path: Uint8Array.from(atob(inline.default), (it) => it.charCodeAt(0)) });
+  }
+}
+
+/** @type {(platform: Platform, url: string, listener: (frame?: Uint8Array) => void, note: (why: string) => void) => {send(frame: Uint8Array): void, close(): void}} */
+function openSocket(platform, url, listener, note) {
   /** @type {WebSocket | undefined} */
   let socket;
   /** @type {Uint8Array[]} */
@@ -33,8 +49,11 @@ function openSocket(platform, url, listener) {
     socket.binaryType = "arraybuffer";
     socket.onopen = () => early.splice(0).forEach((frame) => socket?.send(frame));
     socket.onmessage = ({ data }) => (data instanceof ArrayBuffer ? isOpen && !fault && listener(new Uint8Array(data)) : end());
-    socket.onclose = socket.onerror = end;
+    socket.onclose = ({ code, reason }) => (isOpen && note(`it ended the session: ${reason || code}`), end());
+    // A browser tells a page no cause.
+    socket.onerror = (event) => (isOpen && note(("error" in event && causeOf(event.error)) || "the WebSocket failed, and the console says why"), end());
   } catch {
+    note("no WebSocket can be opened to that URL from here");
     queueMicrotask(end);
   }
   return {
@@ -56,7 +75,7 @@ function openSocket(platform, url, listener) {
  * @returns {Promise<Channel>}
  */
 export async function embed(platform, { genesis, brokers, store, rosterKey }, listener) {
-  loading ??= load({ module_or_path: platform.read(new URL("../core/core_bg.wasm", import.meta.url)) });
+  loading ??= loadCore(platform);
   await loading.catch((error) => {
     loading = undefined;
     throw error;
@@ -64,10 +83,13 @@ export async function embed(platform, { genesis, brokers, store, rosterKey }, li
   if (fault) throw new Error(fault);
   /** @type {Set<{close(): void}>} */
   const sockets = new Set();
+  /** @type {Map<string, string>} */
+  const failures = new Map();
   let isClosed = false;
   const start = (/** @type {string | undefined} */ roster) =>
     new Core(genesis, brokers, {
       hear: listener.hear,
+      whyEnded: (/** @type {string} */ url) => failures.get(url),
       keptRoster: () => roster,
       async keepRoster(/** @type {string} */ text) {
         try {
@@ -78,7 +100,7 @@ export async function embed(platform, { genesis, brokers, store, rosterKey }, li
       },
       open(/** @type {string} */ url, /** @type {(frame?: Uint8Array) => void} */ hear) {
         if (isClosed) return { send() {}, close() {} };
-        const socket = openSocket(platform, url, hear);
+        const socket = openSocket(platform, url, hear, (why) => failures.set(url, why));
         sockets.add(socket);
         return { send: socket.send, close: () => (sockets.delete(socket), socket.close()) };
       },

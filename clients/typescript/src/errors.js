@@ -14,7 +14,7 @@ export class HarbourlineError extends Error {
     this.id = id;
     /** Why it was refused, such as `insufficient_funds`. */
     this.reason = reason;
-    /** For a stream of trades, the `after` from which another misses and repeats nothing. */
+    /** For a stream of trades or orders, the `after` from which another misses and repeats nothing. */
     this.resume = resume;
     /** After `duplicate`, how many lots the first try is known to have filled. */
     this.filledLots = filledLots;

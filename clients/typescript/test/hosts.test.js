@@ -63,25 +63,25 @@ test("a genesis object whose supply has been rounded is refused", async () => {
   await assert.rejects(connecting, { code: "bad_request", message: /rounded the genesis file's supply/ });
 });
 
-test("known_issue_a_bundled_program_finds_its_core", { todo: true }, async () => {
+test("a bundled program finds its core", async () => {
   const entry = program("entry.js", "open().then((client) => client.close());");
   const outfile = join(project, "bundle.cjs");
   await build({ entryPoints: [entry], outfile, bundle: true, platform: "node", logLevel: "silent" });
   await run(outfile).catch(({ stderr }) => assert.fail(stderr.match(/\w*Error: .*/)[0]));
 });
 
-test("known_issue_a_timeout_of_thirty_days_overflows_no_timer", { todo: true }, async (context) => {
+test("a timeout of thirty days overflows no timer", async (context) => {
   const client = await clientOf(context, net, net.secret("alice"), { timeoutMs: 30 * 86_400_000 });
   await client.fetchBalance();
 });
 
-test("known_issue_an_order_whose_steps_are_left_does_not_stay_unfinished", { todo: true }, async (context) => {
+test("an order whose steps are left does not stay unfinished", async (context) => {
   const client = await clientOf(context, net, net.secret("alice"));
   for await (const step of client.startOrder({ ...ask, side: "buy", price: "10" })) if (step) break;
   await until("it is finished", async () => (await client.unfinished()).length === 0, 3000);
 });
 
-test("known_issue_one_damaged_file_hides_no_other_unfinished_action", { todo: true }, async (context) => {
+test("one damaged file hides no other unfinished action", async (context) => {
   const [folder, link, key] = [join(net.dir, "store"), await relay(context, net.urls[1]), await harbourline.signerOf(net.secret("alice"))];
   const signer = { publicKey: key.publicKey, sign: (message, actions) => ((link.cut.up ||= actions.length > 0), key.sign(message)) };
   const client = await clientOf(context, net, undefined, { brokers: [link.url], signer, store: harbourline.folderStore(folder) });
@@ -89,12 +89,26 @@ test("known_issue_one_damaged_file_hides_no_other_unfinished_action", { todo: tr
   const [{ id }] = await until("it is written down", async () => (await client.unfinished()).length && client.unfinished());
   writeFileSync(join(folder, `${readdirSync(folder).find((name) => name.includes(id))}0`), Buffer.alloc(200));
   const listed = await client.unfinished().catch((error) => assert.fail(`it throws a ${error.name}`));
-  assert.ok(listed.some((it) => it.id === id));
+  assert.deepEqual(listed.map((it) => it.id), [`${id}0`, id]);
 });
 
-test("known_issue_a_store_that_cannot_be_written_is_named", { todo: true }, async (context) => {
+test("a store that cannot be written is named", async (context) => {
   context.mock.method(console, "warn", () => {});
   const store = Object.assign(new Map(), { set: () => Promise.reject(new Error("the disk is full")) });
   const client = await clientOf(context, net, net.secret("alice"), { store });
   await assert.rejects(client.createOrder(ask), { message: /store|disk/ });
+});
+
+test("a failed connection names its cause", async (context) => {
+  const client = await clientOf(context, net, undefined, { brokers: ["http://me:secret@127.0.0.1:1"], timeoutMs: 1000 });
+  await assert.rejects(client.fetchOrderBook({ market: "BTC/EUR" }), ({ message }) => /ECONNREFUSED/.test(message) && !/secret/.test(message));
+});
+
+test("asking who has a client id stores no order", async (context) => {
+  const [stored, store] = [[], new Map()];
+  const client = await clientOf(context, net, net.secret("alice"), { store });
+  await client.createOrder({ ...ask, timeInForce: "ioc", clientId: "over" });
+  store.set = (key) => stored.push(key);
+  await client.fetchOrderByClientId({ clientId: "over", market: ask.market });
+  assert.deepEqual(stored.filter((key) => key.startsWith("sent.")), []);
 });

@@ -33,10 +33,6 @@ given! {
         pub after: Option<u64>,
     }
 
-    pub struct InAsset {
-        pub asset: String,
-    }
-
     pub struct TradeQuery {
         /// By default, all.
         pub market: Option<String>,
@@ -271,11 +267,14 @@ pub async fn watch_account(
     Ok(commits.map(move |it| it.and_then(|(commit, doubts)| change(&cx, &commit, &doubts))).boxed())
 }
 
-pub async fn watch_balance(cx: &Context, InAsset { asset }: InAsset) -> Result<Stream<Balance>> {
+pub async fn watch_balance(
+    cx: &Context,
+    AccountWatch { asset, after }: AccountWatch,
+) -> Result<Stream<Balance>> {
     let group = cx.asset(&asset).await?;
     let read = cx.client.balance(group, cx.account()?).await?;
     let first = balance_read(cx, &read);
-    let (updates, cx) = (updates(cx, group, first.sequence).await?, cx.clone());
+    let (updates, cx) = (updates(cx, group, after.unwrap_or(first.sequence)).await?, cx.clone());
     let mut last = first.clone();
     let later = updates.try_filter_map(move |AccountUpdate { commit, in_doubt }| {
         last = match commit {
@@ -285,7 +284,7 @@ pub async fn watch_balance(cx: &Context, InAsset { asset }: InAsset) -> Result<S
         };
         ready(Ok(Some(last.clone())))
     });
-    Ok(stream::iter([Ok(first)]).chain(later).boxed())
+    Ok(stream::iter(after.is_none().then_some(Ok(first))).chain(later).boxed())
 }
 
 /// The number of a change in the base asset, or a trade's place in one, if `after` is that.

@@ -14,7 +14,7 @@ words! {
     /// `traded` if it is over and history no longer says whether all of it filled.
     pub enum Status { Pending, Resting, Filled, Cancelled, Unfilled, Traded }
 
-    pub enum IntentKind { Order, Transfer, Cancel, Setting }
+    pub enum IntentKind { Order, Transfer, Cancel, Setting, Question }
 }
 
 shown! {
@@ -155,6 +155,9 @@ impl Intent {
             Some(format!("{} {size} {} at {price}", limit.side, units.name))
         };
         let (kind, text) = match action {
+            _ if client::only_asks(action) => {
+                (IntentKind::Question, "ask who has a client id".into())
+            }
             Action::Transfer { to, amount } => {
                 let amount = shared.genesis[group].scale().format(*amount);
                 (IntentKind::Transfer, format!("send {amount} {} to {to}", shared.symbol(group)))

@@ -70,6 +70,18 @@ impl OrderEdit {
         ]
     }
 
+    /// `same`, with the time in force, the expiry and the fee that this states.
+    pub(crate) fn with_options(&self, same: Order) -> Result<Order> {
+        Ok(Order {
+            tif: self.time_in_force.map_or(same.tif, Into::into),
+            expires_at: self
+                .expires_at
+                .or(same.expires_at.filter(|_| self.without_expiry != Some(true))),
+            fee: fee_of(&self.fee)?.or(same.fee.filter(|_| self.without_fee != Some(true))),
+            ..same
+        })
+    }
+
     /// The order that would replace `id` with no change.
     async fn unchanged(&self, cx: &Context, id: ActionId) -> Result<Order> {
         // Another program may have reduced its size, but its other terms never change.
@@ -142,14 +154,7 @@ impl OrderEdit {
         }
         let price = self.price.as_ref().map(|it| units.price.parse(it)).transpose()?;
         let lots = self.amount.as_ref().map(|it| units.size.parse(it)).transpose()?;
-        let order = Order {
-            tif: self.time_in_force.map_or(same.tif, Into::into),
-            expires_at: self
-                .expires_at
-                .or(same.expires_at.filter(|_| self.without_expiry != Some(true))),
-            fee: fee_of(&self.fee)?.or(same.fee.filter(|_| self.without_fee != Some(true))),
-            ..same
-        };
+        let order = self.with_options(same)?;
         Ok((Action::Place(Edit { price, lots }.to(id, order)), options))
     }
 }

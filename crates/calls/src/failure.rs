@@ -28,7 +28,7 @@ shown! {
         pub reason: Option<Box<str>>,
         /// The group's signed refusal.
         pub certificate: Option<Box<str>>,
-        /// For a stream of trades, the `after` from which another misses and repeats nothing.
+        /// For a stream of trades or orders, the `after` from which another misses and repeats nothing.
         pub resume: Option<Box<str>>,
         /// After `duplicate`, how many lots the first try is known to have filled.
         pub filled_lots: Option<u64>,
@@ -100,7 +100,7 @@ impl From<Error> for Failure {
                 Failure { reason: Some("ran_as".into()), ..done(Code::NotOpen, first) }
             }
             Error::MayHaveRun(answer) => open(Code::RetryTooOld, &answer.id),
-            Error::MayBeTwoOrders { id, .. } => open(Code::CannotTell, id),
+            Error::MayBeTwoOrders { id, .. } | Error::MayBeRetry(id) => open(Code::CannotTell, id),
             Error::Conflict(id) | Error::TookBackTwo(id, _) => open(Code::Conflict, id),
             Error::Unresolved(id) | Error::Overloaded { id, .. } => open(Code::Unresolved, id),
             Error::Delayed { id, delay: Delay::MayBeRepeat } => open(Code::RetryTooOld, id),

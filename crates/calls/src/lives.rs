@@ -308,7 +308,7 @@ impl Life {
         };
         let market = self.trades.front().and_then(|it| cx.genesis.market_name(it.trade.id.market));
         let (filled_lots, changed_at) = (self.close.map(|it| it.0), self.changed_at);
-        BareOrder { id: id.to_string(), market, status, filled_lots, changed_at }
+        BareOrder { id: id.to_string(), market, status, filled_lots, changed_at, cursor: None }
     }
 
     /// The leg in `market` that another group pays for, of a sweep whose home's leg has `status`.
@@ -518,6 +518,7 @@ impl Life {
             }
         }
         Ok(Order {
+            cursor: None,
             id: id.to_string(),
             client_id: match &self.signed {
                 Some(signed) => crate::answers::name_of(signed),

@@ -104,7 +104,7 @@ shown! {
         pub bids_sequence: String,
         pub asks_sequence: String,
         pub time: Millis,
-        /// False if it is crossed, but its halves may never have stood so together.
+        /// False if it is crossed, but its halves may never have stood so together, or if a watch may be over 2.5 s behind.
         pub is_consistent: bool,
         /// Undecided fills that may have taken some of it.
         pub in_doubt: Vec<String>,
@@ -264,10 +264,16 @@ pub async fn watch_order_book(
         let follow = async {
             let mut shown = [0; 2];
             loop {
-                watch.next().await?;
+                let was_old = watch.is_old();
+                watch.next_update().await?;
                 let mut book = watch.book(limits::MAX_PAGE as usize);
                 // One half may only be late, so a read says whether a cross stands.
-                if book.is_unconfirmed && book.sequences.iter().zip(shown).any(|(it, shown)| *it > shown) {
+                if watch.is_old() {
+                    // What a read has shown since may be newer, but is no longer followed either.
+                    if book.sequences.iter().zip(shown).any(|(it, shown)| *it < shown) {
+                        sender.send_modify(|it| it.iter_mut().flatten().for_each(|it: &mut Book| it.is_unconfirmed = true));
+                    }
+                } else if book.is_unconfirmed && (was_old || book.sequences.iter().zip(shown).any(|(it, shown)| *it > shown)) {
                     book = cx.client.book(of.id, limits::MAX_PAGE).await?;
                 } else if book.is_unconfirmed {
                     continue;

@@ -13,7 +13,7 @@ use harbourline_types::{
     self as types, Action, ActionId, ClientId, Fate, GroupId, Limit, MarketId, Millis, NamedOrder,
     OrderDetail, Reason, Record, Which, limits,
 };
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 /// How long other groups have to show an order of the same name, once one has been found.
@@ -124,15 +124,6 @@ async fn open_in(
     let is_wanted = |id| market.is_none_or(|units| cx.is_named(id, &units.name));
     read.value.retain(|it| is_wanted(it.open.limit.market));
     Ok(read)
-}
-
-async fn open_named(
-    cx: &Context,
-    client_id: ClientId,
-    market: Option<&Units>,
-) -> Result<Option<OrderDetail>> {
-    let look_in = |group| async move { Ok(open_in(cx, (group, client_id), market).await?.value) };
-    only(search(cx, market, look_in).await?, client_id)
 }
 
 pub async fn fetch_open_order(cx: &Context, named: ByClientId) -> Result<Option<Order>> {
@@ -431,11 +422,19 @@ impl ByClientId {
 
 /// Asks the group that holds the order, or else each that may. No failed read stops a cancel.
 async fn cancel_anywhere(cx: &Context, client_id: ClientId, cancel: &Action) -> Result<Answer> {
-    let holder = match rt::timeout(NAMESAKES_WITHIN * 3 / 2, open_named(cx, client_id, None)).await
-    {
-        Ok(Err(failure)) if failure.code == Code::BadRequest => return Err(failure),
-        found => found.ok().and_then(Result::ok).flatten().map(|it| it.open),
+    let heard = &Mutex::new(Vec::new());
+    let heard = || heard.lock().unwrap_or_else(PoisonError::into_inner);
+    let noting = |group, told: Result<()>| {
+        heard().extend(told.err().is_none_or(|it| it.lacks_grant()).then_some(group));
     };
+    let look_in = |group| async move {
+        let read = open_in(cx, (group, client_id), None).await;
+        noting(group, read.as_ref().map(drop).map_err(Failure::clone));
+        Ok(read?.value)
+    };
+    let found = rt::timeout(NAMESAKES_WITHIN * 3 / 2, search(cx, None, look_in)).await;
+    let holder =
+        only(found.ok().and_then(Result::ok).unwrap_or_default(), client_id)?.map(|it| it.open);
     let ended = &OnceLock::new();
     let send = |cancel, options| async move {
         match cx.client.act(cx.trader()?, cancel, options).await {
@@ -447,10 +446,16 @@ async fn cancel_anywhere(cx: &Context, client_id: ClientId, cancel: &Action) -> 
             result => Ok(vec![result.map_err(|it| cx.failure(it))?]),
         }
     };
-    let cancel_in = |group| send(cancel.clone(), Options::in_group(group));
+    let cancel_in = |group| async move {
+        let told = send(cancel.clone(), Options::in_group(group)).await;
+        noting(group, told.as_ref().map(drop).map_err(Failure::clone));
+        told
+    };
     let mut found = match holder {
         // Its market's other group may not have said.
         Some(open) => {
+            let pair = cx.units(open.limit.market)?.pair;
+            heard().extend([pair.base, pair.quote]);
             let order = NamedOrder::new(client_id, Some(open.limit.market)).into();
             send(Action::CancelNamed { order }, Options::default()).await?
         }
@@ -459,6 +464,10 @@ async fn cancel_anywhere(cx: &Context, client_id: ClientId, cancel: &Action) -> 
     if found.len() > 1 {
         let why = format!("two orders had the client id {client_id}, and each was taken back");
         return Err(Code::Conflict.because(why).about(found[0].id, true));
+    }
+    let silent = cx.genesis.groups().find(|it| !heard().contains(it));
+    if let Some((answer, group)) = found.first().zip(silent) {
+        return Err(Error::MayBeTwoOrders { id: answer.id, asset: cx.symbol(group) }.into());
     }
     found.pop().or_else(|| ended.get().cloned()).ok_or_else(|| none_open(client_id))
 }

@@ -3,7 +3,7 @@
 use crate::account::{Commit, commits, readable, sequence_at};
 use crate::answers::Status;
 use crate::context::{Context, Moment};
-use crate::failure::Result;
+use crate::failure::{Result, bad};
 use crate::lives::{self, Life, Lives};
 use crate::orders::{Order, open_in};
 use crate::table::Stream;
@@ -11,7 +11,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use harbourline_client::{AccountCommit, Error, rt};
 use harbourline_types::{ActionId, GroupId, Height, Lots, Millis};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 /// Between two looks at an asset that has joined, and that the key could not read.
@@ -21,6 +21,8 @@ given! {
     pub struct OrderWatch {
         /// By default all, also in assets that join later.
         pub market: Option<String>,
+        /// An order's `cursor`, or an error's `resume`. By default it starts from now.
+        pub after: Option<String>,
     }
 }
 
@@ -34,6 +36,7 @@ shown! {
         /// It is known from a cancel.
         pub filled_lots: Option<Lots>,
         pub changed_at: Millis,
+        pub cursor: Option<String>,
     }
 
     /// Only a whole one has a `side`.
@@ -44,6 +47,30 @@ shown! {
     }
 }
 
+/// Where a watch stands: the number of each asset's last change that it has told of, and how many orders
+/// of the next.
+#[derive(Clone, Default)]
+struct Cursor(BTreeMap<GroupId, (u64, usize)>);
+
+impl Cursor {
+    fn parse(text: &str) -> Option<Cursor> {
+        let each = text.split('_').map(|part| {
+            let [group, sequence, told] = Vec::from_iter(part.split('-'))[..] else { return None };
+            Some((GroupId(group.parse().ok()?), (sequence.parse().ok()?, told.parse().ok()?)))
+        });
+        each.collect::<Option<_>>().map(Cursor)
+    }
+
+    fn text(&self) -> String {
+        let each =
+            self.0.iter().map(|(group, (sequence, told))| format!("{}-{sequence}-{told}", group.0));
+        Vec::from_iter(each).join("_")
+    }
+}
+
+/// The orders that an asset's change with this number has touched.
+type Changed = (GroupId, u64, Vec<WatchedOrder>);
+
 /// Follows the orders that give one asset.
 struct Following {
     cx: Context,
@@ -53,22 +80,38 @@ struct Following {
     /// The last such read. An order that it did not show had ended by then.
     last_read: Height,
     commits: Stream<Commit>,
+    /// The number of the last change that it has taken.
+    sequence: u64,
 }
 
+type Start = (Moment, Option<Cursor>);
+
 impl Following {
-    async fn start(cx: &Context, asset: GroupId, began: &Moment) -> Result<Following> {
-        let commits = commits(cx, asset, sequence_at(cx, asset, began).await?).await?;
+    /// An asset that `after` lacks has joined since, and so is followed from its start.
+    async fn start(cx: &Context, asset: GroupId, (began, after): &Start) -> Result<Following> {
+        let sequence = match after {
+            Some(Cursor(each)) if each.contains_key(&asset) => each[&asset].0,
+            Some(_) if !cx.genesis.is_founder(asset) => 0,
+            Some(_) => return Err(bad("that cursor is from a watch of another market")),
+            None => sequence_at(cx, asset, began).await?,
+        };
+        let commits = commits(cx, asset, sequence).await?;
         let (mut lives, mut read_at, mut last_read) = (Lives::new(asset), HashMap::new(), 0);
         for page in open_in(cx, asset).await? {
             last_read = page.proof.header().height;
             read_at.extend(page.value.iter().map(|it| (it.open.id, last_read)));
             lives.all.extend(page.value.into_iter().map(|it| (it.open.id, it.into())));
         }
-        Ok(Following { cx: cx.clone(), lives, read_at, last_read, commits })
+        Ok(Following { cx: cx.clone(), lives, read_at, last_read, commits, sequence })
     }
 
-    fn into_stream(self) -> Stream<Vec<WatchedOrder>> {
-        stream::unfold(self, |mut it| async { Some((it.next().await, it)) }).boxed()
+    /// It first says where it starts.
+    fn into_stream(self) -> Stream<Changed> {
+        let (asset, start) = (self.lives.asset(), self.sequence);
+        let later = stream::unfold(self, move |mut it| async move {
+            Some((it.next().await.map(|orders| (asset, it.sequence, orders)), it))
+        });
+        stream::iter([Ok((asset, start, Vec::new()))]).chain(later).boxed()
     }
 
     /// Only history has an older order's trades, and how it stood before the read.
@@ -89,6 +132,7 @@ impl Following {
     async fn next(&mut self) -> Result<Vec<WatchedOrder>> {
         let (cx, asset) = (&self.cx.clone(), self.lives.asset());
         let (mut commit, in_doubt) = self.commits.next().await.ok_or(Error::Closed)??;
+        self.sequence = commit.change.sequence;
         let (height, touched) =
             (commit.proven.header().height, lives::touched(&cx.genesis, &commit));
         // A stream's commit has no requests, and only they show a new order's terms.
@@ -158,7 +202,7 @@ impl Following {
 }
 
 /// The stream of each other asset, once it has joined and the key may read it.
-fn newcomers(cx: Context, followed: Vec<GroupId>, began: Moment) -> Stream<Vec<WatchedOrder>> {
+fn newcomers(cx: Context, followed: Vec<GroupId>, began: Start) -> Stream<Changed> {
     let each = stream::unfold((cx, followed, began), |(cx, mut followed, began)| async move {
         loop {
             rt::sleep(ASK_AGAIN_AFTER).await;
@@ -176,29 +220,43 @@ fn newcomers(cx: Context, followed: Vec<GroupId>, began: Moment) -> Stream<Vec<W
 
 pub async fn watch_orders(
     cx: &Context,
-    OrderWatch { market }: OrderWatch,
+    OrderWatch { market, after }: OrderWatch,
 ) -> Result<Stream<WatchedOrder>> {
-    let began = cx.moment().await?;
+    let parse =
+        |text| Cursor::parse(text).ok_or_else(|| bad("that is no cursor of a watch of orders"));
+    let began = (cx.moment().await?, after.as_deref().map(parse).transpose()?);
     let (assets, name) = match cx.some_market(&market).await? {
         Some(it) => (vec![it.pair.base, it.pair.quote], Some(it.name.clone())),
         None => (readable(cx).await?, None),
     };
     let each =
         try_join_all(assets.iter().map(|asset| Following::start(cx, *asset, &began))).await?;
+    let mut at = began.1.clone().unwrap_or_default();
+    each.iter().for_each(|it| _ = at.0.entry(it.lives.asset()).or_insert((it.sequence, 0)));
     let mut each = Vec::from_iter(each.into_iter().map(Following::into_stream));
     each.extend(name.is_none().then(|| newcomers(cx.clone(), assets, began)));
     let orders = stream::select_all(each).flat_map(move |changed| {
-        let is_wanted = |it: &WatchedOrder| {
-            let market = match it {
-                WatchedOrder::Whole(it) => Some(&it.market),
-                WatchedOrder::Bare(it) => it.market.as_ref(),
-            };
-            name.as_ref().zip(market).is_none_or(|(name, market)| name == market)
+        let (asset, sequence, orders) = match changed {
+            Ok(changed) => changed,
+            Err(failure) => return stream::iter(vec![Err(failure.resumed_at(at.text()))]),
         };
-        stream::iter(changed.map_or_else(
-            |it| vec![Err(it)],
-            |all| all.into_iter().filter(is_wanted).map(Ok).collect(),
-        ))
+        let ((before, told), count) = (*at.0.entry(asset).or_insert((sequence, 0)), orders.len());
+        let mut wanted = Vec::new();
+        for (place, mut order) in (1..).zip(orders).skip(told) {
+            at.0.insert(asset, if place == count { (sequence, 0) } else { (before, place) });
+            let (market, cursor) = match &mut order {
+                WatchedOrder::Whole(it) => (Some(&it.market), &mut it.cursor),
+                WatchedOrder::Bare(it) => (it.market.as_ref(), &mut it.cursor),
+            };
+            if name.as_ref().zip(market).is_none_or(|(name, market)| name == market) {
+                *cursor = Some(at.text());
+                wanted.push(Ok(order));
+            }
+        }
+        if sequence > before {
+            at.0.insert(asset, (sequence, 0));
+        }
+        stream::iter(wanted)
     });
     Ok(orders.boxed())
 }

@@ -71,6 +71,8 @@ shown! {
         pub changed_at: Millis,
         /// Undecided fills that may have filled some of it, or of the order that it replaced.
         pub in_doubt: Vec<String>,
+        /// In a watch, the `after` from which another goes on.
+        pub cursor: Option<String>,
     }
 
     #[derive(Default)]

@@ -155,7 +155,7 @@ impl NewOrder {
     }
 
     /// A market order needs the `best` price that faces it.
-    fn order(&self, units: &Units, best: Option<Level>) -> Result<Order> {
+    pub(crate) fn order(&self, units: &Units, best: Option<Level>) -> Result<Order> {
         let (side, fee) = (self.side.into(), fee_of(&self.fee)?);
         let limit = match (&self.price, &self.amount, &self.cost) {
             (Some(_), ..) if self.slippage.is_some() || self.near.is_some() => {

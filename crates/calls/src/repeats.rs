@@ -4,9 +4,10 @@
 use crate::context::{Context, parse, parse_some};
 use crate::edits::OrderEdit;
 use crate::failure::{Code, Failure, Result};
-use crate::placing::NewOrder;
-use crate::shapes::Side;
+use crate::placing::{NewOrder, fee_of};
 use crate::trading::{Payment, Sweep, Take, payee};
+use crate::units::Units;
+use harbourline_client::pricing;
 use harbourline_types::{Action, ActionId, GroupId, Limit};
 
 given! {
@@ -23,6 +24,10 @@ pub trait Named: Sync {
 
     /// Whether it may have signed `first` in `group`, as far as that is known with no read.
     fn may_have_signed(&self, cx: &Context, group: GroupId, first: &Action) -> bool;
+
+    fn memo(&self) -> &Option<String> {
+        &None
+    }
 }
 
 /// Runs the `work` of a `call`.
@@ -42,8 +47,9 @@ pub async fn unless_under_way(cx: &Context, call: &dyn Named, failure: Failure) 
     if matches!(failure.code, Code::Unavailable | Code::NotSent)
         && let (Ok(trader), Ok(Some(client_id))) = (cx.trader(), parse_some(call.client_id()))
         && let tries = cx.client.tries_under_way(trader, client_id).await
-        && let Some((first, _)) =
-            tries.iter().find(|it| call.may_have_signed(cx, it.0.group, &it.1))
+        && let Some((first, ..)) = tries.iter().find(|(id, action, memo)| {
+            call.may_have_signed(cx, id.group, action) && parse_some(call.memo()) == Ok(*memo)
+        })
     {
         return failure.leaving_open(*first, "has this client id and ");
     }
@@ -53,7 +59,7 @@ pub async fn unless_under_way(cx: &Context, call: &dyn Named, failure: Failure) 
 /// For a host's call that has yet to learn its terms, such as which order it replaces.
 pub async fn fetch_try_under_way(cx: &Context, call: OfTry) -> Result<Option<String>> {
     let tries = cx.client.tries_under_way(cx.trader()?, parse(&call.client_id)?).await;
-    let is_it = |(_, first): &(ActionId, Action)| {
+    let is_it = |(_, first, _): &(ActionId, Action, _)| {
         matches!(first, Action::Place(it) if it.replaces.is_some() == call.is_edit
             && is_in(cx, &it.limit, &call.market))
     };
@@ -76,19 +82,23 @@ fn has_size_and_price(cx: &Context, limit: &Limit, (amount, price): Stated) -> b
     })
 }
 
-fn has_terms(cx: &Context, limit: &Limit, (market, side): (&str, Side), stated: Stated) -> bool {
-    limit.side == side.into() && is_in(cx, limit, market) && has_size_and_price(cx, limit, stated)
-}
-
 impl Named for NewOrder {
     fn client_id(&self) -> &Option<String> {
         &self.client_id
     }
 
     fn may_have_signed(&self, cx: &Context, _: GroupId, first: &Action) -> bool {
-        let stated = (self.amount.as_ref(), self.price.as_ref());
-        matches!(first, Action::Place(it) if parse_some(&self.replaces) == Ok(it.replaces)
-            && has_terms(cx, &it.limit, (&self.market, self.side), stated))
+        let Action::Place(first) = first else { return false };
+        let is_same = |units: &Units| {
+            let again = self.order(units, None).ok()?;
+            let cost = self.cost.as_ref().map(|it| units.quote.parse(it)).transpose().ok()?;
+            Some(match self.price {
+                Some(_) => again == *first,
+                None => pricing::is_same_market_order(first, &again, units.pair, cost),
+            })
+        };
+        is_in(cx, &first.limit, &self.market)
+            && cx.units(first.limit.market).is_ok_and(|units| is_same(&units) == Some(true))
     }
 }
 
@@ -104,6 +114,7 @@ impl Named for OrderEdit {
         // An id that is not known to be an order's may be a retry's, and stand for another.
         let may_stand_for = |id| id == old || cx.terms_of(old).is_none() && group == old.group;
         first.replaces.is_some_and(may_stand_for)
+            && self.with_options(first.clone()).is_ok_and(|again| again == *first)
             && has_size_and_price(cx, &first.limit, (self.amount.as_ref(), self.price.as_ref()))
     }
 }
@@ -114,7 +125,8 @@ impl Named for Take {
     }
 
     fn may_have_signed(&self, cx: &Context, _: GroupId, first: &Action) -> bool {
-        matches!(first, Action::Take { limit, offer, .. } if parse(&self.offer) == Ok(*offer)
+        matches!(first, Action::Take { limit, offer, fee } if parse(&self.offer) == Ok(*offer)
+            && fee_of(&self.fee) == Ok(*fee)
             && has_size_and_price(cx, limit, (Some(&self.amount), Some(&self.price))))
     }
 }
@@ -125,9 +137,13 @@ impl Named for Sweep {
     }
 
     fn may_have_signed(&self, cx: &Context, _: GroupId, first: &Action) -> bool {
-        matches!(first, Action::Sweep { legs, .. } if legs.len() == self.legs.len()
+        matches!(first, Action::Sweep { legs, fee } if legs.len() == self.legs.len()
+        && fee_of(&self.fee) == Ok(*fee)
         && legs.iter().zip(&self.legs).all(|(leg, it)| {
-            has_terms(cx, &leg.limit, (&it.market, it.side), (Some(&it.amount), Some(&it.price)))
+            leg.limit.side == it.side.into()
+                && is_in(cx, &leg.limit, &it.market)
+                && has_size_and_price(cx, &leg.limit, (Some(&it.amount), Some(&it.price)))
+                && it.offers.iter().flatten().map(|it| parse(it).ok()).eq(leg.offers.iter().copied().map(Some))
         }))
     }
 }
@@ -135,6 +151,10 @@ impl Named for Sweep {
 impl Named for Payment {
     fn client_id(&self) -> &Option<String> {
         &self.client_id
+    }
+
+    fn memo(&self) -> &Option<String> {
+        &self.memo
     }
 
     fn may_have_signed(&self, cx: &Context, group: GroupId, first: &Action) -> bool {

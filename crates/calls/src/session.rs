@@ -26,6 +26,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
+/// An error says why so many brokers have failed, at most.
+const CAUSES_NAMED: usize = 3;
+
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 enum Message {
@@ -215,7 +218,7 @@ impl Session {
                         .send(format!(r#"{{"id":{id},"result":{result},"settled":{settled}}}"#));
                 }
                 Ok(Reply::Stream(stream)) => serve((&host, &context, id), stream, pulls).await,
-                Err(error) => host.tell(failed(&context, id, error)),
+                Err(error) => host.tell(failed(&context, id, error).await),
             }
             id
         });
@@ -228,8 +231,16 @@ async fn stopped(context: &Context) -> Failure {
     Code::Closed.because("the call was stopped, or its client closed")
 }
 
-fn failed(context: &Context, id: u64, mut error: Failure) -> Value {
+async fn failed(context: &Context, id: u64, mut error: Failure) -> Value {
     context.weigh(&mut error);
+    if matches!(error.code, Code::Unavailable | Code::Unreachable | Code::Unresolved) {
+        for (url, why) in context.client.failed_urls().await.into_iter().take(CAUSES_NAMED) {
+            // A URL may hold a password.
+            let host =
+                url.split('/').nth(2).and_then(|it| it.rsplit('@').next()).unwrap_or_default();
+            error.message += &format!(" ({host}: {why:.200})");
+        }
+    }
     json!({ "id": id, "error": error, "settled": context.settled() })
 }
 
@@ -251,12 +262,12 @@ async fn serve(
         host.tell_news(context);
         match item {
             Some(Ok(result)) => host.tell(json!({ "id": id, "result": result })),
-            Some(Err(error)) => return host.tell(failed(context, id, error)),
+            Some(Err(error)) => return host.tell(failed(context, id, error).await),
             None => {
                 return host.tell(json!({ "id": id, "done": true, "settled": context.settled() }));
             }
         }
     }
     drop(stream);
-    host.tell(failed(context, id, stopped(context).await));
+    host.tell(failed(context, id, stopped(context).await).await);
 }

@@ -183,7 +183,7 @@ table! {
         /// Each change to the account in one asset, once and in order.
         watchAccount(AccountWatch) -> Change = account::watch_account;
         /// The balance now, and after each change.
-        watchBalance(InAsset) -> Balance = account::watch_balance;
+        watchBalance(AccountWatch) -> Balance = account::watch_balance;
         watchMyTrades(TradeWatch) -> crate::units::Trade = account::watch_my_trades;
         /// Each order whenever it changes.
         watchOrders(OrderWatch) -> WatchedOrder = order_watch::watch_orders;

@@ -8,7 +8,7 @@ use crate::repeats::as_repeat;
 use crate::shapes::{ById, Side};
 use futures_util::future::{join_all, try_join_all};
 use harbourline_client::{self as client, Delay, Error, Options, SubmitError};
-use harbourline_types::{Account, Action, ActionId, Fate, Millis, SweepLeg};
+use harbourline_types::{Account, Action, ActionId, Fate, Millis, Reason, SweepLeg};
 
 given! {
     pub struct Turn {
@@ -37,6 +37,8 @@ given! {
         pub after_ms: Option<Millis>,
         /// By default all, and any that joins later.
         pub assets: Option<Vec<String>>,
+        /// Covers only this client's orders, so no other program renews it. It needs `assets`, and cannot be turned off.
+        pub own_orders: Option<bool>,
     }
 
     pub struct Take {
@@ -167,9 +169,21 @@ pub async fn cancel_all_orders(cx: &Context, Stop { market }: Stop) -> Result<In
 
 pub async fn cancel_all_orders_after(
     cx: &Context,
-    Switch { after_ms, assets }: Switch,
+    Switch { after_ms, assets, own_orders }: Switch,
 ) -> Result<InEach> {
     let all = match assets {
+        _ if own_orders == Some(true) => {
+            let (assets, after_ms) = assets
+                .zip(after_ms)
+                .ok_or_else(|| bad("a switch for a client's own orders needs assets and a time"))?;
+            let groups = cx.assets(&assets).await?;
+            let mut each = cx.client.cancel_own_after(cx.trader()?, &groups, after_ms).await;
+            // With no funds it has no orders there, and the first will bring its own setting.
+            each.retain(|(_, it)| {
+                !matches!(it, Err(Error::Refused { reason: Reason::InsufficientFunds, .. }))
+            });
+            each.into()
+        }
         Some(assets) => cx
             .client
             .cancel_all_after(cx.trader()?, &cx.assets(&assets).await?, after_ms)

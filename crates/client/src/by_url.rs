@@ -28,6 +28,14 @@ pub trait Platform: std::fmt::Debug + Send + Sync {
     /// The socket and the two channels end together.
     fn open(&self, url: &str, outgoing: mpsc::Receiver<Bytes>) -> mpsc::UnboundedReceiver<Bytes>;
 
+    /// Why the last socket to `url` has ended, if the host can tell.
+    fn why_ended(&self, _url: &str) -> Option<String> {
+        None
+    }
+
+    /// Tells the program's operator of a fault that fails no call.
+    fn warn(&self, _message: &str) {}
+
     /// The text that was last given to [`Platform::keep_roster`], or that of a roster file.
     fn kept_roster(&self) -> Option<String>;
 
@@ -35,7 +43,7 @@ pub trait Platform: std::fmt::Debug + Send + Sync {
 }
 
 /// Where the broker at `url` carries sessions.
-fn session_url(url: &str) -> String {
+pub fn session_url(url: &str) -> String {
     let url = url.trim().trim_end_matches('/');
     let url = url.strip_prefix("http").map_or(url.to_owned(), |rest| format!("ws{rest}"));
     format!("{url}/v1/session")

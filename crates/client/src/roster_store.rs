@@ -12,6 +12,12 @@ pub enum RosterStore {
     Platform(Arc<dyn Platform>),
 }
 
+/// It is under `~/.local/state/harbourline`. A test network has none.
+#[cfg(not(target_family = "wasm"))]
+pub fn usual_roster_file(genesis: &Genesis) -> Option<std::path::PathBuf> {
+    roster_file::of_user(genesis.id()).filter(|_| !genesis.test_network)
+}
+
 impl RosterStore {
     pub fn of(genesis: &Genesis, config: &Config) -> Option<RosterStore> {
         let by_url = config.by_url.as_ref().filter(|_| config.roster_file.is_none());
@@ -21,8 +27,7 @@ impl RosterStore {
 
     #[cfg(not(target_family = "wasm"))]
     fn file(genesis: &Genesis, config: &Config) -> Option<RosterStore> {
-        let is_lasting = !genesis.test_network && config.local.is_none();
-        let usual = || roster_file::of_user(genesis.id()).filter(|_| is_lasting);
+        let usual = || usual_roster_file(genesis).filter(|_| config.local.is_none());
         config.roster_file.clone().or_else(usual).map(RosterStore::File)
     }
 

@@ -282,7 +282,10 @@ async fn a_lost_try_that_a_cancel_by_client_id_has_barred_is_waited_for_no_more(
     served.brokers().ledger.answers_cancels = true;
     let named = Options { client_id: Some(name), ..Options::default() };
     let lost = client.send(&trader, vec![(order(PostOnly), named)]).await.unwrap().remove(0);
-    assert_eq!(client.tries_under_way(&trader, name).await, [(lost.unwrap().id, order(PostOnly))]);
+    assert_eq!(
+        client.tries_under_way(&trader, name).await,
+        [(lost.unwrap().id, order(PostOnly), None)]
+    );
 
     served.brokers().ledger.refuses_next = Some(Reason::UnknownClientId);
     let cancel = Action::CancelNamed { order: NamedOrder::new(name, None).into() };

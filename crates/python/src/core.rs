@@ -39,6 +39,8 @@ struct Sockets {
     /// Those that Python has yet to connect. Each may be sent to a member's own address instead.
     opening: Mutex<HashMap<u64, oneshot::Sender<Option<Direct>>>>,
     count: AtomicU64,
+    /// Why each URL's last socket has ended.
+    failures: Mutex<HashMap<String, String>>,
 }
 
 impl std::fmt::Debug for Sockets {
@@ -74,6 +76,14 @@ impl Platform for Sockets {
             _ = out.send(Output::Close(socket));
         });
         incoming
+    }
+
+    fn why_ended(&self, url: &str) -> Option<String> {
+        lock(&self.failures).get(url).cloned()
+    }
+
+    fn warn(&self, message: &str) {
+        _ = self.out.send(Output::Hear(serde_json::json!({ "warning": message }).to_string()));
     }
 
     fn kept_roster(&self) -> Option<String> {
@@ -121,7 +131,10 @@ impl Core {
             open: Mutex::default(),
             opening: Mutex::default(),
             count: 0.into(),
+            failures: Mutex::default(),
         });
+        let usual = || harbourline_client::usual_roster_file(&genesis).filter(|_| !urls.is_empty());
+        let roster_file = roster_file.or_else(usual);
         let by_url = Some(ByUrl { urls, platform: sockets.clone() });
         // The client signs and verifies on one thread, and the calls shape its answers on another.
         let engine = Builder::new_multi_thread()
@@ -171,6 +184,11 @@ impl Core {
         if let Some(way) = lock(&self.sockets.opening).remove(&socket) {
             _ = way.send(direct);
         }
+    }
+
+    /// Says why a socket is about to end.
+    fn note_failure(&self, url: String, why: String) {
+        lock(&self.sockets.failures).insert(url, why);
     }
 
     /// Takes a socket's next frame, or `None` at its end.

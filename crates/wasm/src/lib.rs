@@ -23,6 +23,8 @@ extern "C" {
     fn kept_roster(this: &Host) -> Option<String>;
     #[wasm_bindgen(method, js_name = keepRoster)]
     fn keep_roster(this: &Host, text: &str);
+    #[wasm_bindgen(method, js_name = whyEnded)]
+    fn why_ended(this: &Host, url: &str) -> Option<String>;
     /// `listener` gets each message, and then nothing at the socket's end.
     #[wasm_bindgen(method)]
     fn open(this: &Host, url: &str, listener: &Closure<dyn FnMut(Option<Vec<u8>>)>) -> Socket;
@@ -66,6 +68,10 @@ impl Platform for JavaScript {
             drop(listener);
         });
         incoming
+    }
+
+    fn why_ended(&self, url: &str) -> Option<String> {
+        self.0.why_ended(url)
     }
 
     fn kept_roster(&self) -> Option<String> {

@@ -122,6 +122,7 @@ class BareOrder(TypedDict):
     status: Status
     filledLots: int | None
     changedAt: int
+    cursor: str | None
 
 class Batch(TypedDict):
     actions: list[Step]
@@ -323,9 +324,6 @@ class HolderQuery(TypedDict):
     side: Side
     bars: NotRequired[bool | None]
 
-class InAsset(TypedDict):
-    asset: str
-
 class InAssets(TypedDict):
     assets: NotRequired[list[str] | None]
 
@@ -475,6 +473,7 @@ class Order(TypedDict):
     placedAt: int
     changedAt: int
     inDoubt: list[str]
+    cursor: str | None
 
 class OrderBook(TypedDict):
     market: str
@@ -511,6 +510,7 @@ class OrderQuery(TypedDict):
 
 class OrderWatch(TypedDict):
     market: NotRequired[str | None]
+    after: NotRequired[str | None]
 
 class Orders(TypedDict):
     orders: list[Order]
@@ -726,6 +726,7 @@ class Sweep(TypedDict):
 class Switch(TypedDict):
     afterMs: NotRequired[int | None]
     assets: NotRequired[list[str] | None]
+    ownOrders: NotRequired[bool | None]
 
 class Take(TypedDict):
     offer: str
@@ -930,6 +931,6 @@ class Calls(Protocol):
     def watchOrderBook(self, params: BookQuery, /) -> AsyncGenerator[OrderBook]: ...
     def watchTrades(self, params: TapeWatch, /) -> AsyncGenerator[PublicTrade]: ...
     def watchAccount(self, params: AccountWatch, /) -> AsyncGenerator[Change]: ...
-    def watchBalance(self, params: InAsset, /) -> AsyncGenerator[Balance]: ...
+    def watchBalance(self, params: AccountWatch, /) -> AsyncGenerator[Balance]: ...
     def watchMyTrades(self, params: TradeWatch, /) -> AsyncGenerator[Trade]: ...
     def watchOrders(self, params: OrderWatch, /) -> AsyncGenerator[WatchedOrder]: ...

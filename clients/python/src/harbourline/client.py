@@ -298,13 +298,15 @@ class Client(Reader):
         return await self._in_each(self._acts.cancelAllOrders({"market": symbol}), symbol)
 
     async def cancel_all_orders_after(
-        self, timeout_ms: int, assets: Sequence[str] | None = None
+        self, timeout_ms: int, assets: Sequence[str] | None = None, *, own_orders: bool = False
     ) -> None:
         """The dead man's switch, for orders that give `assets`. A repeat resets it; 0 disarms.
 
-        With no `assets`, it also covers one that joins later.
+        With no `assets`, it also covers one that joins later. With `own_orders`, it is a switch for
+        this client's orders alone, which no other program can renew, and nothing disarms.
         """
         switch: calls.Switch = {"afterMs": timeout_ms or None, "assets": symbols(assets)}
+        switch["ownOrders"] = own_orders
         await self._in_each(self._acts.cancelAllOrdersAfter(switch), assets)
 
     async def _in_each(self, call: Awaitable[calls.InEach], named: object) -> Stop:

@@ -20,9 +20,11 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from http import HTTPStatus
+from socket import AF_INET, SOCK_STREAM, AddressFamily, getaddrinfo
 from typing import TYPE_CHECKING, Any, cast
 
 import aiohttp
+from aiohttp.abc import ResolveResult
 
 from . import _native
 from .clock import Instant
@@ -96,6 +98,30 @@ def _start_thread(work: Callable[..., None], arguments: tuple[Any, ...]) -> None
 async def _refuse_redirect(_: object, __: object, redirect: Any) -> None:
     redirect.response.close()
     raise aiohttp.ClientError("it answered with a redirect")
+
+
+def _cause(error: Exception) -> str:
+    """The text of some errors has a URL, which may hold a password."""
+    if isinstance(error, aiohttp.ClientResponseError):
+        who = "its proxy" if isinstance(error, aiohttp.ClientHttpProxyError) else "it"
+        return f"{who} answered the request for a WebSocket with HTTP {error.status}"
+    return "that is no valid URL" if isinstance(error, aiohttp.InvalidURL) else str(error)
+
+
+class _Resolver(aiohttp.ThreadedResolver):
+    async def resolve(
+        self, host: str, port: int = 0, family: AddressFamily = AF_INET
+    ) -> list[ResolveResult]:
+        try:
+            return await super().resolve(host, port, family)
+        except RuntimeError:
+            # Once the main thread has ended, Python's executors take no more work.
+            return [
+                ResolveResult(
+                    hostname=host, host=str(at[0]), port=port, family=kind, proto=proto, flags=0
+                )
+                for kind, _, proto, _, at in getaddrinfo(host, port, family, SOCK_STREAM)
+            ]
 
 
 class Core:
@@ -214,6 +240,8 @@ class Core:
         for message in json.loads(messages):
             if "network" in message:
                 self._network._learn(message["network"])
+            elif "warning" in message:
+                log.warning("%s", message["warning"])
             elif "result" in message and (steps := self._steps.get(message["id"])) and self._native:
                 if message["result"] is not None:
                     steps.put_nowait(message)
@@ -245,7 +273,7 @@ class Core:
 
         if self._session is None:
             (hooks := aiohttp.TraceConfig()).on_request_redirect.append(_refuse_redirect)
-            connector = aiohttp.TCPConnector(limit=0)
+            connector = aiohttp.TCPConnector(limit=0, resolver=_Resolver())
             self._session = aiohttp.ClientSession(connector=connector, trace_configs=[hooks])
         route, native, sending = self._route, self._started(), None
         try:
@@ -263,8 +291,10 @@ class Core:
                 while (message := await link.receive()).type is aiohttp.WSMsgType.BINARY:
                     native.deliver(socket, message.data)
                 log.info("the broker %s has ended its session: %s", url, message.data)
+                native.note_failure(url, f"it ended the session: {message.extra or message.data}")
         except (OSError, ValueError, aiohttp.ClientError) as error:
             log.info("the broker %s has failed: %s", url, error)
+            native.note_failure(url, _cause(error))
             if getattr(error, "status", None) == HTTPStatus.NOT_FOUND and not route.proxy:
                 await self._connect_to_format_6(socket, url, self._session)
         finally:

@@ -5,7 +5,7 @@ from typing import Any
 
 
 class HarbourlineError(Exception):
-    """The base of every error here. A watch of trades that it ends can go on after `resume`."""
+    """The base of every error here. A watch of trades or orders can go on after its `resume`."""
 
     resume: str | None = None
 

@@ -123,7 +123,10 @@ class Network:
     """
 
     def __init__(self, genesis: str, roster_file: Path | None = None) -> None:
-        """`roster_file` keeps the members' handovers and the new assets that have been seen."""
+        """`roster_file` keeps the members' handovers and the new assets that have been seen.
+
+        By default it is under `~/.local/state/harbourline`, and a test network has none.
+        """
         self._text, self.roster_file = genesis, roster_file
         told = ask_offline(genesis, None, "fetchNetwork", {})
         self.id, self.name, self.is_test = told["id"], told["name"], told["isTest"]
@@ -138,7 +141,8 @@ class Network:
         """Reads a genesis.json."""
         try:
             roster_file = Path(path).absolute().with_suffix(".roster.json")
-            return cls(Path(path).read_text("utf-8"), roster_file)
+            is_usable = roster_file.exists() or os.access(roster_file.parent, os.W_OK)
+            return cls(Path(path).read_text("utf-8"), roster_file if is_usable else None)
         except ValueError as error:
             raise BadRequest(f"{path} is not a genesis file: {error}") from error
 

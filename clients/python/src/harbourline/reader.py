@@ -401,20 +401,27 @@ class Reader:
             async for change in changes:
                 yield views.change(change)
 
-    async def watch_balance(self, asset: str) -> AsyncGenerator[Balance, None]:
-        """The balance now, after each change, and whenever its `in_doubt` changes."""
-        async with aclosing(self._reads.watchBalance({"asset": asset})) as balances:
+    async def watch_balance(
+        self, asset: str, after: int | None = None
+    ) -> AsyncGenerator[Balance, None]:
+        """The balance now, after each change, and whenever its `in_doubt` changes.
+
+        Given a balance's `sequence`, it starts with the change after that.
+        """
+        async with aclosing(self._reads.watchBalance({"asset": asset, "after": after})) as balances:
             async for balance in balances:
                 yield views.balance(balance)
 
     async def watch_orders(
-        self, symbol: str | None = None, *, began: Instant | None = None
+        self, symbol: str | None = None, after: str | None = None, *, began: Instant | None = None
     ) -> AsyncGenerator[Order | BareOrder, None]:
-        """Each of the account's orders whenever it is placed, trades or ends, from now.
+        """Each of the account's orders whenever it is placed, trades or ends.
 
+        It starts from now, or `after` an order's `cursor` or an error's `resume`.
         One that is older than kept history lists no trades, and may come as a `BareOrder`.
         """
-        async with aclosing(self._since(began).watchOrders({"market": symbol})) as orders:
+        stream = self._since(began).watchOrders({"market": symbol, "after": after})
+        async with aclosing(stream) as orders:
             async for told in orders:
                 if "side" not in told:
                     yield views.bare_order(told)

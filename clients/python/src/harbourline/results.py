@@ -197,6 +197,7 @@ class Order:
     ending_own: tuple[str, ...] = ()
     market_key: str = ""
     unplaced: str | None = field(default=None, compare=False)
+    cursor: str | None = field(default=None, compare=False)
 
 
 @struct
@@ -213,6 +214,7 @@ class BareOrder:
     filled_lots: int | None
     as_of: int
     trades: tuple[Trade, ...] = ()
+    cursor: str | None = field(default=None, compare=False)
 
 
 class Listed(list[T]):
@@ -327,7 +329,8 @@ class Change:
 class OrderBook:
     """Prices and sizes, best first. Each half has its own group, and so its own sequence number.
 
-    Unless `consistent`, it is crossed, and its halves may never have stood so together.
+    Unless `consistent`, it is crossed, and its halves may never have stood so together. Or it comes
+    from a watch that may be over 2.5 s behind.
     """
 
     symbol: str

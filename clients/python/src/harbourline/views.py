@@ -169,12 +169,15 @@ def order(it: calls.Order) -> Order:
         sweep=tuple(it["sweep"]),
         reason=it["reason"],
         market_key=it["marketKey"],
+        cursor=it["cursor"],
     )
 
 
 def bare_order(it: calls.BareOrder) -> BareOrder:
     status = _STATUS.get(it["status"], "canceled")
-    return BareOrder(it["id"], it["market"], status, it["filledLots"], it["changedAt"])
+    return BareOrder(
+        it["id"], it["market"], status, it["filledLots"], it["changedAt"], cursor=it["cursor"]
+    )
 
 
 def cancellation(it: calls.TakenBack) -> Cancellation:

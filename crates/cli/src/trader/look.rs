@@ -159,7 +159,7 @@ impl Book {
         let mut successor = std::pin::pin!(client.successor(market));
         loop {
             let update = tokio::select! {
-                update = watch.next() => update?,
+                update = watch.next_update() => update?,
                 _ = &mut successor, if MarketId::named(&self.market).is_none() => {
                     anyhow::bail!("{} has passed to a successor; follow it again", self.market)
                 }
@@ -184,7 +184,9 @@ impl Book {
             if std::mem::replace(&mut in_doubt, book.in_doubt) != in_doubt {
                 note_doubt(in_doubt.iter().copied());
             }
-            if book.is_unconfirmed {
+            if watch.is_old() {
+                eprintln!("the book may be over 2.5 s behind");
+            } else if book.is_unconfirmed {
                 eprintln!("the book is crossed, or one side is late");
             }
         }

@@ -322,7 +322,7 @@ pub fn unanswered(error: &Error, is_traced: bool) -> Report {
         Error::Delayed { id, delay: Delay::Private } => ("private", Some(id), true),
         // The id was drawn at random, so the answer that does not fit is this action's.
         Error::Conflict(id) | Error::TookBackTwo(id, _) => ("conflict", Some(id), true),
-        Error::MayBeTwoOrders { id, .. } => ("unresolved", Some(id), true),
+        Error::MayBeTwoOrders { id, .. } | Error::MayBeRetry(id) => ("unresolved", Some(id), true),
         Error::ClientIdUsed { first, .. } => ("client_id_used", Some(first), false),
         Error::Unresolved(id) | Error::Overloaded { id, .. } => ("unresolved", Some(id), true),
         Error::Delayed { id, delay: Delay::InDoubt } => ("in_doubt", Some(id), true),

@@ -174,6 +174,10 @@ impl Core {
         self.pool.iter().filter(move |(_, broker)| answers(broker)).map(|(peer, _)| peer)
     }
 
+    pub(crate) fn unready_brokers(&self) -> impl Iterator<Item = PeerId> {
+        self.pool.iter().filter(|(_, broker)| !broker.is_ready()).map(|(peer, _)| peer)
+    }
+
     /// How many actions await their outcome.
     pub fn pending(&self) -> usize {
         self.actions.len()

@@ -1,16 +1,18 @@
 //! Cancels and reductions by client id, which reach an order whichever try placed it (O9).
 
-use super::{Client, Error};
+use super::{Client, Error, tries::name_of_order};
 use crate::rt::timeout;
-use crate::{Answer, Effect, Options, SubmitError, Trader};
-use futures_util::future::join_all;
+use crate::{Answer, Effect, Options, SubmitError, Trader, may_be_repeat};
+use futures_util::FutureExt;
+use futures_util::future::{join_all, select_all};
 use harbourline_types::{
-    Action, ActionId, ClientId, Fate, GroupId, Limit, Lots, MarketId, NamedOrder, Query, Reading,
-    Reason, Record, Which,
+    Action, ActionId, ClientId, Fate, GroupId, Limit, Lots, MarketId, NamedOrder, OrderDetail,
+    Query, Reading, Reason, Record, Which, limits,
 };
-use std::{pin::pin, time::Duration};
+use std::time::Duration;
 
-/// How long a cancel waits for one group, once the other has shown that it has no such order.
+/// How long a read has before its group is also asked by an action, and how long a cancel waits for a
+/// group in which no second order is to be expected.
 const LOOK_WITHIN: Duration = Duration::from_secs(1);
 
 /// Whether a cancel or a reduction has found no open order.
@@ -71,15 +73,28 @@ impl Client {
         if action.is_bar() || !has_missed(&result) {
             return result;
         }
-        let Some(tried) = self.call(move |hub| hub.tries.named(id)).await? else { return result };
-        // One that has arrived is no retry, or the group would have named its first try.
-        let fate = match &result {
-            Ok(Answer { record: Record::NothingToCancel { fate, .. }, .. }) => Some(fate.clone()),
-            _ => self.reading_as(trader).fate_alone(id).await.ok().map(|it| it.value),
-        };
-        if matches!(fate, Some(Fate::Answered { .. })) {
+        let tried = self.call(move |hub| hub.tries.named(id)).await?;
+        if tried.is_none() && !may_be_repeat(id) {
             return result;
         }
+        // One that has arrived is no retry, or the group would have named its first try.
+        let own = self.reading_as(trader);
+        let fate = match &result {
+            Ok(Answer { record: Record::NothingToCancel { fate, .. }, .. }) => Some(fate.clone()),
+            _ => own.fate_alone(id).await.ok().map(|it| it.value),
+        };
+        let tried = match (fate, tried) {
+            (Some(Fate::Answered { .. }), _) | (Some(Fate::Pending { .. }), None) => return result,
+            (_, Some(tried)) => tried,
+            (_, None) => {
+                return match own.may_have_open_first_try(trader, id).await {
+                    // A key that may not read gets only its group's word on this id.
+                    Err(error) if error.is_private() => result,
+                    Ok(false) => result,
+                    _ => Err(Error::MayBeRetry(id)),
+                };
+            }
+        };
         let order = NamedOrder::new(tried.client_id, Some(tried.order.limit.market));
         let named = match action.reduction() {
             Some((market, lots)) => Action::ReduceNamed {
@@ -91,6 +106,36 @@ impl Client {
         let options = Options { same_as: Some(tried.fingerprint), ..Options::in_group(id.group) };
         let second = self.take_back_in(trader, named, options).await;
         if has_missed(&second) { result } else { second }
+    }
+
+    /// Whether `id` never ran, and an open order with a client id is old enough to be its first try.
+    async fn may_have_open_first_try(&self, trader: &Trader, id: ActionId) -> Result<bool, Error> {
+        let may_be_first = |it: &OrderDetail| it.client_id.is_some() && it.placed_at <= id.admit_by;
+        let mut after = None;
+        loop {
+            let page = self
+                .details((id.group, trader), Which::Page { after, limit: limits::MAX_PAGE })
+                .await?;
+            if page.iter().any(may_be_first) {
+                return Ok(self.find_answer(id, None).await?.is_none());
+            } else if page.len() < limits::MAX_PAGE as usize {
+                return Ok(false);
+            }
+            after = page.last().map(|it| it.open.id);
+        }
+    }
+
+    async fn details(
+        &self,
+        (group, trader): (GroupId, &Trader),
+        which: Which,
+    ) -> Result<Vec<OrderDetail>, Error> {
+        let read =
+            self.read_as((group, Query::Orders { owner: trader.owner, which }), |it| match it {
+                Reading::Orders(orders) => Some(orders),
+                _ => None,
+            });
+        Ok(read.await?.value)
     }
 
     /// The order that ran in the place of `id`, if that was a retry under its client id (O9).
@@ -111,32 +156,79 @@ impl Client {
         }
     }
 
-    /// With no group in `options`, it goes to its market's in turn, until one finds the order. If either
-    /// could not be read, it goes to both at once.
+    /// With no group in `options`, it goes to its market's in turn, until one finds the order. Each asset has
+    /// its own client ids, so both are first asked whether they have an order under this one.
     pub(super) async fn take_back_named(
         &self,
         trader: &Trader,
         action: Action,
         options: Options,
     ) -> Result<Answer, Error> {
-        let (groups, unread) = match (options.group, action.named_order()) {
-            (Some(group), _) => (vec![group], Vec::new()),
-            (None, Some(named)) => self.possible_holders(trader, named).await?,
-            (None, None) => return Err(SubmitError::UnknownGroup.into()),
-        };
+        let named = action.named_order().ok_or(SubmitError::UnknownGroup)?;
         let send_to = |group| {
             self.take_back_in(trader, action.clone(), Options { group: Some(group), ..options })
         };
-        let mut others = Vec::new();
-        for round in groups.chunks(if unread.is_empty() { 1 } else { groups.len() }) {
-            let results = join_all(Vec::from_iter(round.iter().copied().map(send_to))).await;
-            if let Some(told) = self.what_was_found(round, &results, &unread) {
-                return told;
-            }
-            others.extend(results);
+        if let Some(group) = options.group {
+            return send_to(group).await;
         }
+        let pair = named.market.and_then(|it| self.genesis.market(it));
+        let groups = pair.map(|it| [it.base, it.quote]).ok_or(SubmitError::UnknownGroup)?;
+        let looks = groups.map(|group| self.look_for(trader, group, named).shared());
+        let (first, at, _) = select_all(looks.clone()).await;
+        let (found_in, other) = (groups[at], groups[1 - at]);
+        let [here, there] =
+            [found_in, other].map(|it| name_of_order((trader, it, named.client_id)));
+        let expects_none = match first {
+            Ok(None) => true,
+            Ok(Some(_)) => {
+                self.call(move |hub| hub.tries.has_used(&here) && !hub.tries.has_used(&there))
+                    .await?
+            }
+            Err(_) => false,
+        };
+        match expects_none {
+            true => _ = timeout(LOOK_WITHIN, looks[1 - at].clone()).await,
+            false => _ = looks[1 - at].clone().await,
+        }
+        // A key that may not read can still cancel, and brokers shed reads before cancels.
+        let is_denied = |error: &Error| matches!(error, Error::Unserved(_) | Error::Unconfirmed);
+        let rounds: &[&[usize]] = match [looks[0].peek(), looks[1].peek()] {
+            [Some(&Ok(Some(ask))), Some(&Ok(Some(bid)))] => {
+                return Err(Error::TwoOrders { ask, bid });
+            }
+            [Some(Err(one)), Some(Err(other))] if !is_denied(one) && !is_denied(other) => {
+                return Err(one.clone());
+            }
+            [Some(Ok(None)), None | Some(Err(_))] | [None | Some(Err(_)), Some(Ok(None))] => {
+                &[&[0, 1]]
+            }
+            [_, Some(Ok(Some(_)))] => &[&[1], &[0]],
+            _ => &[&[0], &[1]],
+        };
+        let mut results: [Option<Result<Answer, Error>>; 2] = [None, None];
+        for round in rounds {
+            let send = |at: &usize| send_to(groups[*at]);
+            for (at, result) in
+                round.iter().zip(join_all(Vec::from_iter(round.iter().map(send))).await)
+            {
+                results[*at] = Some(result);
+            }
+            let found = results.each_ref().map(|it| it.as_ref().filter(|it| !has_missed(it)));
+            let (answer, other) = match found {
+                [Some(Ok(one)), Some(Ok(two))] => return Err(Error::TookBackTwo(one.id, two.id)),
+                [Some(Ok(answer)), _] => (answer, 1),
+                [_, Some(Ok(answer))] => (answer, 0),
+                _ => continue,
+            };
+            let has_none = results[other].as_ref().is_some_and(has_missed)
+                || matches!(looks[other].clone().await, Ok(None));
+            let asset = self.genesis[groups[other]].symbol.to_string();
+            let unsure = Error::MayBeTwoOrders { id: answer.id, asset };
+            return if has_none { Ok(answer.clone()) } else { Err(unsure) };
+        }
+        let mut others = Vec::from_iter(results.into_iter().flatten());
         let has_none = |result: &Result<_, _>| has_missed(result) && !names_an_order(result);
-        if options.group.is_none() && action.reduction().is_none() && others.iter().all(has_none) {
+        if action.reduction().is_none() && others.iter().all(has_none) {
             for result in self.cancel_sweep(trader, (&action, options), &groups).await? {
                 if result.is_ok() && !has_missed(&result) {
                     return result;
@@ -158,33 +250,6 @@ impl Client {
             _ => 3,
         };
         others.into_iter().max_by_key(telling).unwrap_or(Err(Error::Closed))
-    }
-
-    /// What to tell if any of `groups` has found an order. That is a plain success only if none of the
-    /// `unread` ones may have another.
-    fn what_was_found(
-        &self,
-        groups: &[GroupId],
-        results: &[Result<Answer, Error>],
-        unread: &[GroupId],
-    ) -> Option<Result<Answer, Error>> {
-        let mut found = results.iter().filter(|it| !has_missed(it)).flatten();
-        let answer = found.next()?;
-        if let Some(second) = found.next() {
-            return Some(Err(Error::TookBackTwo(answer.id, second.id)));
-        }
-        let is_silent = |(group, result): &(&GroupId, &Result<Answer, Error>)| {
-            unread.contains(group)
-                && !has_missed(result)
-                && result.as_ref().is_err_and(|it| !it.lacks_grant())
-        };
-        Some(match groups.iter().zip(results).find(is_silent) {
-            Some((group, _)) => {
-                let asset = self.genesis[*group].symbol.to_string();
-                Err(Error::MayBeTwoOrders { id: answer.id, asset })
-            }
-            None => Ok(answer.clone()),
-        })
     }
 
     /// A sweep's client id is held by its home, which need be no part of the market that `cancel` names.
@@ -210,50 +275,56 @@ impl Client {
         Ok(results)
     }
 
-    /// Each asset has its own client ids, so both of a market's groups may have an order under one.
-    /// While that may be so, each has as long to say as it takes to be out of reach. Gives both, the
-    /// likelier first, and then those that have not said.
-    async fn possible_holders(
+    /// The open order that `named` means in `group`. Where a read is denied or slow, a reduction that changes
+    /// nothing asks too, since it is served whenever a cancel would be.
+    async fn look_for(
         &self,
         trader: &Trader,
+        group: GroupId,
         named: &NamedOrder,
-    ) -> Result<(Vec<GroupId>, Vec<GroupId>), Error> {
+    ) -> Result<Option<ActionId>, Error> {
+        let own = Client {
+            observer: None,
+            ..self.reading_as(trader).explaining_after(self.explain_after)
+        };
         let assets = |market| self.genesis.market(market).map(|pair| (pair.base, pair.quote));
-        let (base, quote) = named.market.and_then(assets).ok_or(SubmitError::UnknownGroup)?;
-        let own = &self.reading_as(trader).explaining_after(self.explain_after);
-        let held_in = |group: GroupId| async move {
-            let which = Which::Named { signer: trader.signer, client_id: named.client_id.into() };
-            let query = Query::Orders { owner: trader.owner, which };
-            let is_meant = |limit: Limit| {
-                assets(limit.market) == Some((base, quote))
-                    && named.price.is_none_or(|price| price == limit.price)
-            };
-            let read = own.read_as((group, query), |reading| match reading {
-                Reading::Orders(orders) => Some(orders.into_iter().map(|order| order.open)),
-                _ => None,
-            });
-            let mut orders = read.await?.value;
-            Ok::<_, Error>(orders.find(|order| is_meant(order.limit)).map(|order| order.id))
+        let is_meant = |limit: Limit| {
+            assets(limit.market) == named.market.and_then(assets)
+                && named.price.is_none_or(|price| price == limit.price)
         };
-        let after = async |has_none: bool, second| match has_none {
-            true => timeout(LOOK_WITHIN, second).await.unwrap_or(Err(Error::Timeout)),
-            false => second.await,
+        let which = Which::Named { signer: trader.signer, client_id: named.client_id.into() };
+        let read = own.details((group, trader), which).map(|orders| {
+            Ok::<_, Error>(
+                orders?.into_iter().find(|it| is_meant(it.open.limit)).map(|it| it.open.id),
+            )
+        });
+        let read = read.shared();
+        let ask = async {
+            let question = Action::ReduceNamed { order: (*named).into(), lots: Lots::MAX - 1 };
+            match own.act_in_time(trader, question, Options::in_group(group)).await {
+                told if has_missed(&told) || told.as_ref().is_err_and(Error::lacks_grant) => {
+                    Some(None)
+                }
+                told => match told.ok()?.facts.effect {
+                    Effect::Reduced { order, .. } | Effect::Cancelled { order, .. } => {
+                        Some(Some(order))
+                    }
+                    _ => None,
+                },
+            }
         };
-        let (mut in_base, mut in_quote) = (pin!(held_in(base)), pin!(held_in(quote)));
-        let found = tokio::select! {
-            ask = &mut in_base => (ask.clone(), after(matches!(ask, Ok(None)), in_quote).await),
-            bid = &mut in_quote => (after(matches!(bid, Ok(None)), in_base).await, bid),
+        let either = async {
+            if let Ok(Ok(found)) = timeout(LOOK_WITHIN, read.clone()).await {
+                return Some(found);
+            }
+            tokio::select! {
+                Ok(found) = read.clone() => Some(found),
+                Some(found) = Box::pin(ask) => Some(found),
+                else => None,
+            }
         };
-        // A key that may not read can still cancel, and brokers shed reads before cancels.
-        let is_denied = |error: &Error| matches!(error, Error::Unserved(_) | Error::Unconfirmed);
-        let unread = [found.0.is_err().then_some(base), found.1.is_err().then_some(quote)];
-        let unread = Vec::from_iter(unread.into_iter().flatten());
-        match found {
-            (Ok(Some(ask)), Ok(Some(bid))) => Err(Error::TwoOrders { ask, bid }),
-            (Err(one), Err(other)) if !is_denied(&one) && !is_denied(&other) => Err(one),
-            (_, Ok(Some(_))) => Ok((vec![quote, base], unread)),
-            _ => Ok((vec![base, quote], unread)),
-        }
+        let found = timeout(own.read_timeout, either).await.ok().flatten();
+        found.map_or_else(|| read.now_or_never().unwrap_or(Err(Error::Timeout)), Ok)
     }
 
     async fn take_back_in(

@@ -49,7 +49,8 @@ class _Worker:
 class harbourline(Base, ccxt.Exchange):  # type: ignore[misc]
     def __init__(self, config: Json | None = None) -> None:
         self._running: tuple[_Worker, weakref.finalize[[], harbourline]] | None = None
-        self._lock = threading.Lock()
+        # A signal handler may make a call while its thread holds this.
+        self._lock = threading.RLock()
         super().__init__(config)
         _ALL.add(self)
 
@@ -91,7 +92,7 @@ def _start_afresh() -> None:
     """A forked process has none of its parent's threads, but may have a lock that one held."""
     for exchange in _ALL:
         INHERITED.append(exchange._running)
-        exchange._running, exchange._lock = None, threading.Lock()
+        exchange._running, exchange._lock = None, threading.RLock()
 
 
 def _blocking(call: Callable[..., Any]) -> Callable[..., Any]:

@@ -89,6 +89,13 @@ class Settings:
     wants_sandbox: bool
 
 
+class Connected:
+    """Stands for CCXT's `session`, by which Freqtrade sees that an exchange needs closing."""
+
+    async def close(self) -> None:
+        """The client closes its own connections."""
+
+
 class Watched:
     """Reads an exchange's settings again only if something that they rest on has changed."""
 
@@ -171,7 +178,8 @@ def read(exchange: Any, own_session: object) -> Settings:
 def _refuse_the_rest(exchange: Any, own_session: object) -> None:
     refused = {name: why for name, why in _REFUSED.items() if getattr(exchange, name, None)}
     refused |= {name: _why_not(name) for name in exchange._as_made(exchange)}
-    if exchange.session is not own_session or getattr(own_session, "proxies", None):
+    is_ours = exchange.session is own_session or isinstance(exchange.session, Connected)
+    if not is_ours or getattr(own_session, "proxies", None):
         refused["session"] = "it makes its own connections"
     if (exchange.urls or {}).get("api"):
         refused["urls"] = _REFUSED["hostname"]

@@ -7,7 +7,7 @@ from dataclasses import replace
 from typing import Any, TypeVar
 
 from ..clock import Instant
-from ..errors import HarbourlineError
+from ..errors import HarbourlineError, NotKept
 from ..results import Balance, BareOrder, Change, Order, OrderBook, PublicTrade, Ticker, Trade
 from .arguments import Params, accept
 from .calls import Calls
@@ -173,9 +173,20 @@ class Watches(Calls):
         name = self._symbol(symbol)
         since = self._first_since.setdefault(("orders", name), since)
 
-        def changes(_: object) -> AsyncGenerator[Order | BareOrder, None]:
+        after: str | None = None
+
+        async def changes(_: object) -> AsyncGenerator[Order | BareOrder, None]:
+            nonlocal after
             moved = self._moved if self._moved and self._moved.is_within(1000) else None
-            return self._reader.watch_orders(name, began=moved)
+            try:
+                async with aclosing(self._reader.watch_orders(name, after, began=moved)) as stream:
+                    async for order in stream:
+                        after = order.cursor
+                        yield order
+            except HarbourlineError as error:
+                # Its caller is told that this history is gone, and the next call starts from now.
+                after = None if isinstance(error, NotKept) else error.resume or after
+                raise
 
         orders = await self._next(("orders", name), changes)
         return _from(since, self._orders(orders), "lastUpdateTimestamp")
