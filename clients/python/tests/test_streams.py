@@ -1,6 +1,7 @@
 """A stream catches up, changes broker or raises, whatever its broker does."""
 
 import asyncio
+from collections.abc import AsyncIterator
 from contextlib import aclosing
 from decimal import Decimal as D
 from functools import partial
@@ -110,8 +111,16 @@ async def test_a_stream_that_cannot_be_kept_fresh_raises(
         waiting = asyncio.ensure_future(anext(updates))
         await liar.until_asked("Subscribe")
         liar.lie = lambda _: None
+        if stream == "watch_order_book":
+            assert not (await waiting).consistent
+            waiting = asyncio.ensure_future(until_current(updates))
         with pytest.raises(hl.Unavailable):
             await waiting
+
+
+async def until_current(books: AsyncIterator[hl.OrderBook]) -> None:
+    while not (await anext(books)).consistent:
+        pass
 
 
 async def test_trades_resume_and_page_from_inside_one_fill(trader: NewTrader) -> None:
