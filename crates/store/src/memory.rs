@@ -58,6 +58,10 @@ impl MemoryDisk {
                 let entries = self.segments.get(&segment).into_iter().flatten().skip(from as usize);
                 return Some(DiskReply::Log { token, entries: up_to(bytes, entries.cloned()) });
             }
+            DiskOp::SyncHistory(id) => {
+                self.history_synced = self.height();
+                return Some(DiskReply::HistorySynced(id));
+            }
             DiskOp::SaveCheckpoint(checkpoint) => {
                 let id = checkpoint.id;
                 let newest = self.checkpoints.last();

@@ -395,9 +395,15 @@ fn run_history(
                     }
                     index.wake();
                 }
-                DiskOp::SaveCheckpoint(_) | DiskOp::SaveStaged { .. } | DiskOp::SaveExport(_) => {
-                    lock(chronicle).sync()?;
-                    history.sync().map(|()| checkpoints.send(op))?
+                DiskOp::SyncHistory(_)
+                | DiskOp::SaveCheckpoint(_)
+                | DiskOp::SaveStaged { .. }
+                | DiskOp::SaveExport(_) => {
+                    lock(chronicle).sync().and_then(|()| history.sync())?;
+                    match op {
+                        DiskOp::SyncHistory(id) => notify(Ok(DiskReply::HistorySynced(id))),
+                        _ => checkpoints.send(op),
+                    }
                 }
                 _ => checkpoints.send(op),
             }

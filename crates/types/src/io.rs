@@ -89,6 +89,8 @@ pub enum DiskOp {
     /// Reads a segment's entries from number `from`, stopping after the one that passes `bytes`;
     /// then [`DiskReply::Log`], which is empty if they are pruned or damaged.
     ReadLog { token: u64, segment: u64, from: u32, bytes: u32 },
+    /// Makes all history so far durable, for the checkpoint with this number; then [`DiskReply::HistorySynced`].
+    SyncHistory(u64),
     /// Durably saves a checkpoint, and all history so far; then [`DiskReply::CheckpointSaved`].
     /// The checkpoint before it stays readable, and older ones are deleted.
     SaveCheckpoint(SavedCheckpoint),
@@ -146,6 +148,7 @@ impl DiskOp {
 pub enum DiskReply {
     Synced(u64),
     Probed,
+    HistorySynced(u64),
     CheckpointSaved(u64),
     CheckpointLeftOut(u64),
     ExportSaved,

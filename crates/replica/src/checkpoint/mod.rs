@@ -68,6 +68,9 @@ pub struct Checkpoints {
     progress: Progress,
     saved: Option<Saved>,
     own_vote: Option<CheckpointVote>,
+    /// The last checkpoint for which it has asked that history be synced, and the last for which that is done.
+    sync_asked: u64,
+    sync_done: u64,
     /// The others' latest votes, until they are checked.
     votes: [Option<CheckpointVote>; SEATS],
     pub offers: Offers,
@@ -242,7 +245,7 @@ impl Checkpoints {
         }
     }
 
-    /// Signs this member's draft once the headers are `certified` that far, and saves it once two
+    /// Signs this member's draft once history is `certified` and durable that far, and saves it once two
     /// others have signed the same. It has no use for one that the checkpoint being `fetched` covers.
     pub fn vote(&mut self, cx: &mut Context, order: &Order, certified: Height, fetched: u64) {
         let Progress::Voting(draft, _) = &self.progress else { return };
@@ -255,11 +258,22 @@ impl Checkpoints {
             && certified >= draft.manifest.position.height
             && draft.committee.key(cx.me) == Some(cx.key.public())
         {
+            // After a crash it may jump to this checkpoint, and then runs none of those commits again.
+            if self.sync_done != number {
+                if std::mem::replace(&mut self.sync_asked, number) != number {
+                    cx.disk(DiskOp::SyncHistory(number));
+                }
+                return;
+            }
             let signature = cx.key.sign(&draft.manifest.message(&cx.network));
             let vote = *self.own_vote.insert(CheckpointVote { checkpoint: number, signature });
             cx.others().iter().for_each(|seat| cx.send(seat, Body::CheckpointVote(vote)));
             self.count_votes(cx);
         }
+    }
+
+    pub fn on_history_synced(&mut self, number: u64) {
+        self.sync_done = number;
     }
 
     /// Any one signer may retire, and two present members must then still stand behind it (T7).

@@ -90,6 +90,27 @@ fn a_checkpoint_from_the_middle_of_its_log_leaves_a_member_the_rest() {
     assert_carries_the_quorum(&mut world, 1);
 }
 
+/// Only member 0 gets the votes to save it, so the others must not count on that one's history.
+#[test]
+fn members_that_jump_to_a_checkpoint_that_they_signed_before_a_power_cut_keep_its_history() {
+    let mut world = with_long_logs();
+    world.load(&SOUND, 100, 20 * SECOND);
+    world.processes[0].withholds_checkpoint_votes = true;
+    world.crash(3);
+    world.processes[3].disk = MemoryDisk::default();
+    time_to_work(&mut world, 3);
+    let height = world.saved(0).unwrap().manifest.position.height;
+    for p in [1, 2] {
+        assert!(world.saved(p).unwrap().manifest.position.height < height);
+        world.crash(p);
+        world.processes[p].read_time = 80 * MS;
+        time_to_work(&mut world, p);
+        assert_eq!(counters(&world, p).checkpoints_fetched, 1);
+        let held = world.processes[p].disk.history.range(..=height).count();
+        assert_eq!(held as u64, height, "member {p} has lost commits");
+    }
+}
+
 #[test]
 fn each_member_that_comes_back_empty_fetches_one_checkpoint_and_little_log() {
     let mut world = with_long_logs();

@@ -276,7 +276,9 @@ impl World {
     /// Puts all that `p` has appended so far on its disk, unless it awaits a reply from there.
     pub fn flush(&mut self, p: usize) {
         let Process { log_queue, disk, .. } = &mut self.processes[p];
-        let is_silent = |op: &mut DiskOp| !matches!(op, DiskOp::Sync(_) | DiskOp::ReadLog { .. });
+        let is_silent = |op: &mut DiskOp| {
+            !matches!(op, DiskOp::Sync(_) | DiskOp::SyncHistory(_) | DiskOp::ReadLog { .. })
+        };
         std::iter::from_fn(|| log_queue.pop_front_if(is_silent)).for_each(|op| _ = disk.apply(op));
         disk.apply(DiskOp::Sync(0));
     }
@@ -551,7 +553,8 @@ impl World {
 
     fn write(&mut self, p: usize, op: DiskOp) {
         let process = &mut self.processes[p];
-        let replies = matches!(op, DiskOp::Sync(_) | DiskOp::ReadLog { .. });
+        let replies =
+            matches!(op, DiskOp::Sync(_) | DiskOp::SyncHistory(_) | DiskOp::ReadLog { .. });
         let extra = if matches!(op, DiskOp::ReadLog { .. }) { process.read_time } else { 0 };
         process.log_queue.push_back(op);
         if replies {

@@ -185,9 +185,10 @@ fn files_that_have_no_notes_are_pruned_only_by_what_they_are_found_to_hold() {
         let commit = if is_passing { bulky(height, 0, true) } else { item(height, 1 << 20) };
         history.append(height, commit).and_then(|()| history.close()).unwrap();
     }
+    let files = data.path().join("history");
+    with_extension(&files, "unthinned").iter().for_each(|it| fs::remove_file(it).unwrap());
     let usual = Options::new(data.path().into(), Digest::ZERO, PeerId(0));
     let disk = open_with(&Options { history_retention: Some(retention), ..usual }).unwrap().0;
-    let files = data.path().join("history");
     await_that(|| !with_extension(&files, "pruned").is_empty());
     disk.store.close();
     // The retention holds 41 of those of 1 MiB, and the flood lies on top.
