@@ -1,6 +1,7 @@
 //! A paying group gives its books the orders that were signed, in order of escrow, and no end that
 //! nobody asked for (D2). A sender also leaves what its keepers' histories must be held against.
 
+use super::orders::MOST_SKEW_MS;
 use super::rule::{Has, Rule};
 use super::{Replay, actions::Signed, orders::Order};
 use crate::Map;
@@ -33,6 +34,8 @@ pub(super) struct Signing {
     order: Placing,
     /// The order that it replaces in its own market, and whether its size counts that one's picks.
     replaces: Option<(ActionId, bool)>,
+    /// The time of its receipt, or of a replacement's admission. `None` for one that is entered again.
+    since: Option<Millis>,
 }
 
 /// What is known of a replacement before its receipt.
@@ -68,7 +71,7 @@ impl Signing {
         let order =
             Placing { party, signer, serial, limit, tif, expires_at, named, counted: 0, date: 0 };
         let counts = signed.stamp.is_some() && !signed.full_size;
-        Some(Signing { order, replaces: old.map(|old| (old, counts)) })
+        Some(Signing { order, replaces: old.map(|old| (old, counts)), since: None })
     }
 }
 
@@ -90,7 +93,7 @@ impl Replay {
         let old = signing.replaces.map(|(old, _)| old);
         numbers
             .insert(id, Edit { number: self.orders.arrivals, entry: 0, had_rights, delegate, old });
-        edits.insert(id, signing);
+        edits.insert(id, Signing { since: Some(self.time), ..signing });
     }
 
     /// Whether `id` is a replacement that was entered by right. It outlasts its key's expiry, and in format 7
@@ -111,11 +114,16 @@ impl Replay {
         if signing.is_edit() {
             // Its book may have refused it, and then it is entered once more, by itself (D12).
             let id = signing.order.party.order;
-            self.unentered.edits.insert(id, signing);
+            let since = self.unentered.edits.get(&id).and_then(|it| it.since);
+            self.unentered.edits.insert(id, Signing { since, ..signing });
             return self.unentered.numbers.remove(&id);
         }
-        self.unentered.new.entry(signing.order.limit.market).or_default().push_back(signing);
+        self.queue_entry(Signing { since: Some(self.time), ..signing });
         None
+    }
+
+    fn queue_entry(&mut self, signing: Signing) {
+        self.unentered.new.entry(signing.order.limit.market).or_default().push_back(signing);
     }
 
     /// An offer from before an upgrade is to be entered again, in its turn. In format 7, one that a fill held had none.
@@ -134,11 +142,11 @@ impl Replay {
             named: None,
             date: 0,
         };
-        let signing = Signing { order, replaces: None };
+        let signing = Signing { order, replaces: None, since: None };
         if offer.is_reserved() && !self.rules.has(Rule::OneLine) {
             self.unentered.edits.insert(id, signing);
         } else {
-            self.expect_entry(signing);
+            self.queue_entry(signing);
         }
     }
 
@@ -170,7 +178,11 @@ impl Replay {
             Entry::Stop(stop) => {
                 let Stop { market, owner, scope } = **stop;
                 let is_asked = match scope {
-                    Scope::AllButFrom(_) => self.stops.enter(&owner, market),
+                    Scope::AllButFrom(first) => {
+                        let is_its =
+                            !self.rules.has(Rule::OneLine) || self.stops.has(&owner, market, first);
+                        self.stops.enter(&owner, market) && is_its
+                    }
                     Scope::SessionThrough(last) => self.has_lapsed(owner, last),
                     Scope::Switch { through, due } => {
                         let (has_fired, timing) = match through {
@@ -287,6 +299,12 @@ impl Replay {
             && *entered == Placing { limit, counted, date, expires_at, ..signed.order }
             && replaces.is_none_or(|_| replaces == signed.replaces);
         require!(is_signed, Signed, "{id} is entered otherwise than as signed");
+        if let Some(since) = signed.since.filter(|_| self.rules.has(Rule::OneLine)) {
+            // A bid is dated after all that its keeper has told, which no record shows (D16).
+            let latest = if signed.is_edit() { self.time } else { since };
+            let latest = latest.saturating_add(if side == Side::Buy { MOST_SKEW_MS } else { 0 });
+            require!((since..=latest).contains(&date), Priority, "{id} is misdated in its book");
+        }
         self.unentered
             .last
             .extend(escrowed.filter(|_| !signed.is_edit()).map(|it| (market, it.number)));

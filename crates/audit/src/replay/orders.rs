@@ -89,7 +89,7 @@ pub(super) struct Order {
 }
 
 /// An offer is dated at most so far after its receipt (M2).
-const MOST_SKEW_MS: Millis = 600_000;
+pub(super) const MOST_SKEW_MS: Millis = 600_000;
 
 /// Sorts a half of the book, best first.
 type Rank = (MarketId, Ticks, u64);

@@ -9,7 +9,7 @@ use crate::{
 use harbourline_types::limits::MAX_FINISHED;
 use harbourline_types::{
     Account, Action, ActionId, FillId, Finished, Form, KeyMark, MarketId, Millis, PublicKey,
-    RecordRef, Rules, Stamp,
+    RecordRef, Rules, Serial, Stamp,
 };
 
 /// After so many later stops of its market, a ledger may know only a stop's height and not its session.
@@ -104,6 +104,14 @@ impl Stops {
     pub fn spare(&self, order: &Order) -> bool {
         let mut met = self.of(order).filter(|it| order.number <= it.through && it.is_for(order));
         met.next().is_some() && !self.cover(order)
+    }
+
+    /// Whether a stop of `owner` in `market` has this serial, which says what its book spares.
+    pub fn has(&self, owner: &Account, market: MarketId, serial: Serial) -> bool {
+        let is_it = |stop: &Stop| {
+            stop.market.is_none_or(|only| only == market) && Serial::of(stop.stamp) == serial
+        };
+        self.0.get(owner).is_some_and(|stops| stops.iter().any(is_it))
     }
 
     /// Notes that a stop of `owner` has been given to a book, and says whether it has one there.

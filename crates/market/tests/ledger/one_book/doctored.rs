@@ -372,6 +372,14 @@ fn an_offer_is_picked_after_its_expiry() {
                 *time = expiry;
             }
         });
+        // A sale's date moves with its commit.
+        edit_entered(&mut s, |entry| {
+            if let Entry::Place { order, .. } = entry
+                && (order.limit.side, order.tif) == (Side::Sell, Ioc)
+            {
+                order.date = expiry;
+            }
+        });
         assert_found(s.audit(), "fewer than 1 picks");
     }
 }
@@ -395,6 +403,40 @@ fn a_sender_keeps_an_open_bid_from_its_pick() {
             }
         });
         assert_found(s.audit(), "is open, but kept from");
+    }
+}
+
+#[test]
+fn an_order_or_an_edit_is_given_another_date() {
+    let cases = [(sell(100, 1), -1), (sell(100, 1), 1), (buy(100, 1), -1)];
+    for ((limit, by), is_edit) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut s = script(0);
+        let old = s.rest(0, limit);
+        s.order(0, Order { replaces: Some(old), ..Order::new(Limit { price: 101, ..limit }, Gtc) });
+        s.finish();
+        edit_entries(&mut s, |entry| match entry {
+            Entry::Place { order, .. } if !is_edit => order.date = order.date.strict_add_signed(by),
+            Entry::Replace(it) if is_edit => it.order.date = it.order.date.strict_add_signed(by),
+            _ => {}
+        });
+        assert_found(s.audit(), "is misdated");
+    }
+}
+
+#[test]
+fn a_stop_spares_more_in_its_book_than_was_signed() {
+    for limit in [buy(100, 1), sell(100, 1)] {
+        let mut s = script(0);
+        let offer = s.rest(0, limit);
+        s.act(0, offer.group, Action::CancelAll { market: None });
+        s.finish();
+        let stamp = find(&s, offer.group, |record| Some(record.request()?.request.stamp));
+        edit_entries(&mut s, |entry| {
+            if let Entry::Stop(stop) = entry {
+                stop.scope = harbourline_types::book::Scope::AllButFrom(Serial::of(stamp));
+            }
+        });
+        assert_found(s.audit(), "stopped without cause");
     }
 }
 
