@@ -400,12 +400,24 @@ fn an_action_under_a_used_number_is_not_given_the_first_ones_answer() {
     }
 }
 
+/// The program, with its clock off by `skew`. `faketime` itself would leave it behind when killed. It also fails if a
+/// killed program of the same process id has left its files in /dev/shm, which its library does not mind.
+fn with_clock(skew: &str) -> Command {
+    let library = eventually("faketime to name its library", || {
+        let named = Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]).output();
+        Some(named.unwrap()).filter(|it| it.status.success())
+    });
+    let mut command = Command::new(BINARY);
+    command.env("LD_PRELOAD", String::from_utf8(library.stdout).unwrap().trim());
+    command.envs([("FAKETIME", skew), ("DONT_FAKE_MONOTONIC", "1")]);
+    command
+}
+
 #[test]
 fn a_pass_goes_by_the_networks_time_or_says_that_it_does_not() {
     let mut network = Network::found(17510);
     let pass = |network: &Network, skew| {
-        let mut command = Command::new("faketime");
-        command.args(["--exclude-monotonic", "-f", skew, BINARY]);
+        let mut command = with_clock(skew);
         command.args("pass BTC/0 --for 1h --key buyer --json".split(' '));
         let output = command.current_dir(&network.root).output().unwrap();
         assert!(output.status.success(), "{output:?}");
@@ -429,13 +441,11 @@ fn a_seatless_broker_whose_clock_is_slow_serves_a_good_pass() {
     let mut network = Network::found(17516);
     founders().for_each(|name| network.start(&name, "true"));
     network.await_ready([4, 4]);
-    // `faketime` would leave the broker behind when it is killed.
-    let library = Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]).output();
     let address = network.http_address(&founders().next().unwrap());
-    let mut broker = Command::new(BINARY);
-    broker.args(["broker", "--genesis", "genesis.json", "--http", &address]);
-    broker.env("LD_PRELOAD", String::from_utf8(library.unwrap().stdout).unwrap().trim());
-    broker.envs([("FAKETIME", "-90"), ("DONT_FAKE_MONOTONIC", "1")]).current_dir(&network.root);
+    let mut broker = with_clock("-90");
+    broker
+        .args(["broker", "--genesis", "genesis.json", "--http", &address])
+        .current_dir(&network.root);
     network.running.push(("broker".into(), broker.spawn().unwrap()));
     eventually("the broker to listen", || std::net::TcpStream::connect(&address).ok());
 
