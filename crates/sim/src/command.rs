@@ -1,6 +1,6 @@
 //! `harbourline sim`.
 
-use crate::{Fairness, Kind, simulate, simulate_plain, simulate_private};
+use crate::{Fairness, Kind, simulate, simulate_plain, simulate_private, simulate_sites};
 use anyhow::{bail, ensure};
 use harbourline_console::println;
 use std::{
@@ -32,8 +32,11 @@ pub struct Args {
     /// Keep accounts private in every seed, also in those with members that lie.
     #[arg(long, conflicts_with = "plain")]
     pub private: bool,
+    /// Spread each group over three sites, 40 ms apart.
+    #[arg(long, conflicts_with_all = ["plain", "private"])]
+    pub sites: bool,
     /// Race a trader against members that also trade, and print its fills against each.
-    #[arg(long, conflicts_with_all = ["only", "counts", "plain", "private"])]
+    #[arg(long, conflicts_with_all = ["only", "counts", "plain", "private", "sites"])]
     pub fairness: bool,
     /// Seeds to run at once. The default is one for each core.
     #[arg(long)]
@@ -113,7 +116,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     failed.sort_unstable();
     if let Some(first) = failed.first() {
         let same = if args.only.is_empty() { "" } else { " and the same --only" };
-        let same = if args.plain { " and the same flags" } else { same };
+        let same =
+            if args.plain || args.private || args.sites { " and the same flags" } else { same };
         let same = if args.fairness { " --fairness" } else { same };
         bail!(
             "{} failed; see the first with: harbourline sim --seeds {first} --verbose{same}",
@@ -138,6 +142,7 @@ fn work(args: &Args, taken: &AtomicU64, totals: &Mutex<Totals>) {
             let simulate = match (args.plain, args.private) {
                 (true, _) => simulate_plain,
                 (_, true) => simulate_private,
+                _ if args.sites => simulate_sites,
                 _ => simulate,
             };
             simulate(seed, &args.only, args.verbose).map(|run| (run.counts, Fairness::default()))

@@ -22,7 +22,7 @@ pub use plan::Kind;
 pub use soak::{Away, Footprint, soak};
 
 use harbourline_console::println;
-use harbourline_types::Micros;
+use harbourline_types::{Micros, PeerId};
 use std::collections::BTreeMap;
 
 type Rng = rand_chacha::ChaCha8Rng;
@@ -67,6 +67,18 @@ pub fn simulate_sessions(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Res
     let mut plan = plan::Plan::draw(seed, only, false, true);
     plan::sessions::draw(&mut plan);
     play(plan, only, verbose)
+}
+
+/// As [`simulate`], but each group's members are at three sites, 40 ms apart.
+pub fn simulate_sites(seed: u64, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {
+    let distance = |a: PeerId, b: PeerId| {
+        u64::from(a.seat().index() % 3 != b.seat().index() % 3) * 40 * MILLISECOND
+    };
+    play(
+        plan::Plan { distance, is_far: true, ..plan::Plan::draw(seed, only, false, true) },
+        only,
+        verbose,
+    )
 }
 
 fn play(plan: plan::Plan, only: &[Kind], verbose: bool) -> anyhow::Result<Run> {

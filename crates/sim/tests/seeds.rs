@@ -2,7 +2,7 @@
 
 use harbourline_sim::{
     Fairness, Kind, Seeds, simulate, simulate_plain, simulate_private, simulate_sessions,
-    simulate_unlisted,
+    simulate_sites, simulate_unlisted,
 };
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -38,6 +38,11 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     ] {
         assert!(seen.contains(path), "no seed reached: {path}");
     }
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_between_sites() {
+    each(0..24, |seed| simulate_sites(seed, &[], false));
 }
 
 #[test]

@@ -183,9 +183,9 @@ fn races(world: &World) -> Result<()> {
         let slow = racers
             .filter_map(|sent| Some(sent.ended.as_ref()?.0 - sent.at))
             .find(|wait| *wait >= limit);
-        if let Some(wait) =
-            slow.filter(|_| is_calm && latency + jitter + sync_time <= 8 * MILLISECOND)
-        {
+        if let Some(wait) = slow.filter(|_| {
+            is_calm && !world.plan.is_far && latency + jitter + sync_time <= 8 * MILLISECOND
+        }) {
             bail!("a racer waited {} ms", wait / MILLISECOND);
         }
     }

@@ -13,7 +13,8 @@ use harbourline_types::{Action, Envelope, Message, Micros, Millis, Record, Store
 use std::{collections::BTreeMap, ops::Range};
 
 pub const BOUND_MS: Millis = 10_000;
-/// The longest that one faulty member may keep the others' inputs waiting for a block.
+/// The longest that one faulty member may keep the others' inputs waiting for a block, within a site. The drills
+/// have the limits between sites.
 pub const STALL_MS: Millis = 250;
 
 /// G5: with no more than one fast clock, a group's time is never ahead of the true time.
@@ -38,7 +39,7 @@ fn stalls(world: &World) -> Result<()> {
         // The longest wait may be the faulty member's own.
         waits.sort_unstable();
         let longest = waits.iter().rev().nth(1).copied().unwrap_or(0);
-        let excused = world.plan.during(ALWAYS).is_disturbed(group);
+        let excused = world.plan.during(ALWAYS).is_disturbed(group) || world.plan.is_far;
         ensure!(
             excused || longest <= STALL_MS,
             "group {group} stalled for {longest} ms with at most one faulty member"

@@ -37,6 +37,8 @@ pub struct Plan {
     pub conditions: Conditions,
     /// What a frame between two peers takes on top of the latency, for their sites.
     pub distance: fn(PeerId, PeerId) -> Micros,
+    /// Whether the two limits of time that are meant for one site are left out.
+    pub is_far: bool,
     pub options: options::ClientOptions,
     /// By time.
     pub calls: Vec<(Micros, Call)>,
@@ -73,6 +75,7 @@ impl Plan {
             network: Network { genesis, opening },
             conditions,
             distance: |_, _| 0,
+            is_far: false,
             options: Default::default(),
             calls: Vec::new(),
             races: Vec::new(),
