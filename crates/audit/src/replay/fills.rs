@@ -23,6 +23,7 @@ pub(super) struct Reservation {
     lots: Lots,
     /// The group that holds the other asset.
     with: GroupId,
+    pub at: RecordRef,
 }
 
 pub(super) struct Fill {
@@ -242,7 +243,8 @@ impl Replay {
             Ok(part.limit)
         })?;
         let with = self.genesis.pair(limit.market).paying_group(limit.side.opposite());
-        self.fill(fill).reservations.push(Reservation { order: id, part, lots, with });
+        let reservation = Reservation { order: id, part, lots, with, at: self.at };
+        self.fill(fill).reservations.push(reservation);
         Ok(())
     }
 

@@ -106,8 +106,12 @@ impl Replay {
         let is_over = fill.certified.is_none() && order.is_some_and(|it| self.stops.have_ended(it));
         require!(!is_over, CancelIsFinal, "{order_id} trades after its cancel-all was answered");
         let has_traded = |it: &&Order| it.is_sweep && fill.certified.is_some();
-        let is_unlisted =
-            order.filter(|it| !has_traded(it)).is_some_and(|it| self.stops.leave_out(it, id));
+        // Where there is one book, an offer can be picked until the stop has reached that (D13).
+        let held =
+            fill.reservations.iter().filter(|it| it.order == order_id && self.has_one_book());
+        let is_unlisted = order
+            .filter(|it| !has_traded(it) && self.stops.cover(it))
+            .is_some_and(|it| self.stops.leave_out(it, id, held.map(|it| it.at).min()));
         require!(
             !is_unlisted,
             CancelIsFinal,

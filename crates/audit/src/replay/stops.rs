@@ -156,10 +156,10 @@ impl Stops {
         }
     }
 
-    /// Whether a stop has ended the order, and did not list `fill`.
-    pub fn leave_out(&self, order: &Order, fill: FillId) -> bool {
+    /// Whether a stop has ended the order, and did not list `fill`. With `held_at`, only later stops count.
+    pub fn leave_out(&self, order: &Order, fill: FillId, held_at: Option<RecordRef>) -> bool {
         let lacks = |stop: &Stop| stop.listed.as_ref().is_some_and(|all| !all.contains(&fill));
-        self.of(order).any(|stop| stop.covers(order) && lacks(stop))
+        self.of(order).any(|stop| stop.covers(order) && lacks(stop) && held_at < Some(stop.at))
     }
 
     /// Notes that an order trades in `fill`, for the stops that have yet to end.

@@ -30,8 +30,7 @@ impl Replay {
         by: Option<ActionId>,
         fills: Vec<FillId>,
     ) {
-        // Where there is one book, an offer can be picked until the stop has reached that (D13).
-        if self.rules >= SINCE && fills.len() < MAX_FINISHED && !self.has_one_book() {
+        if self.rules >= SINCE && fills.len() < MAX_FINISHED {
             self.stops.list(&owner, fills.clone());
         }
         if by.is_none() && (!fills.is_empty() || self.has_one_book()) {

@@ -441,6 +441,26 @@ fn a_stop_spares_more_in_its_book_than_was_signed() {
 }
 
 #[test]
+fn a_stop_does_not_list_a_fill_that_is_under_way() {
+    for limit in [buy(100, 1), sell(100, 1)] {
+        let mut s = script(0);
+        let offer = s.rest(0, limit);
+        s.place(1, Limit { side: limit.side.opposite(), ..limit }, Ioc);
+        while !s.records(offer.group).any(|it| matches!(it, Record::Claimed(_))) {
+            s.run_for(1);
+        }
+        s.act(0, offer.group, Action::CancelAll { market: None });
+        s.finish();
+        sign_anew(&mut s, offer.group, |_, record| {
+            if let Record::Stopped { under_way, .. } = record {
+                under_way.iter_mut().for_each(|fill| fill.sequence += 1);
+            }
+        });
+        assert_found(s.audit(), "did not list");
+    }
+}
+
+#[test]
 fn a_stop_is_kept_from_its_book() {
     let mut s = script(200);
     s.rest(0, buy(100, 2));
