@@ -98,6 +98,12 @@ impl Peer {
         self.duties.again_at = has_more.then_some(now + AGAIN);
     }
 
+    /// For tests of leaks. `None` while a large commit runs.
+    pub fn ledger_bytes_but_candles(&self) -> Option<usize> {
+        let replica = &self.member.replica;
+        (!replica.is_executing()).then(|| replica.machine().bytes_but_candles())
+    }
+
     fn shortage(&self) -> Shortage {
         self.member.disk.word(self.member.must_save_space(self.cx.now.monotonic))
     }

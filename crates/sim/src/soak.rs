@@ -3,7 +3,7 @@
 use crate::{
     MILLISECOND, Rng, SECOND, check,
     plan::{Act, Call, Conditions, Cut, Fault, Plan, order},
-    world::World,
+    world::{Process, World},
 };
 use anyhow::Result;
 use harbourline_types::{
@@ -15,6 +15,8 @@ use rand::{Rng as _, SeedableRng};
 const MINUTE: Micros = 60 * SECOND;
 /// Commits of history that each disk keeps, as a retention setting would.
 const RETAINED: u64 = 300;
+/// The `checkpoint_ratio` that the seed 0 gives its peers.
+const RATIO: usize = 6;
 
 /// Who is cut off, from the first seconds of the run to its end.
 #[derive(Clone, Copy, Debug)]
@@ -27,8 +29,10 @@ pub enum Away {
 #[derive(Clone, Copy, Debug)]
 pub struct Footprint {
     pub minute: u64,
-    /// The largest log and checkpoints of any peer.
-    pub disk_bytes: usize,
+    /// The largest ledger of any peer, less its candles, which grow for a day by design (M8).
+    pub ledger_bytes: usize,
+    /// The longest log, in thousandths of what may follow one of its peer's checkpoints.
+    pub log_share: usize,
 }
 
 /// Trades on four groups for `minutes` with someone away, and calls `sample` after each minute.
@@ -50,11 +54,18 @@ pub fn soak(away: Away, minutes: u64, mut sample: impl FnMut(Footprint)) -> Resu
             trade(&mut world, &mut rng, away, (minute - 1) * MINUTE + second * SECOND);
         }
         // A disk shrinks at each checkpoint, so one look a minute would miss its peaks by chance.
-        let disk_bytes = remembering_signatures(|| {
-            (1..=60).try_fold(0, |peak, second| {
+        let (mut ledger_bytes, mut log_share) = (0, 0);
+        remembering_signatures(|| {
+            (1..=60).try_for_each(|second| {
                 world.run_until((minute - 1) * MINUTE + second * SECOND)?;
-                let sizes = world.processes.iter().map(|process| process.disk.working_bytes());
-                Result::<usize>::Ok(sizes.fold(peak, usize::max))
+                for Process { peer, disk, .. } in &world.processes {
+                    let ledger = peer.as_ref().and_then(|it| it.ledger_bytes_but_candles());
+                    ledger_bytes = ledger.unwrap_or(0).max(ledger_bytes);
+                    let checkpoint = (disk.working_bytes() - disk.log_bytes()) / 2;
+                    let limit = (RATIO * checkpoint).max(conditions.checkpoint_bytes as usize);
+                    log_share = (1_000 * disk.log_bytes() / limit).max(log_share);
+                }
+                Result::<()>::Ok(())
             })
         })?;
         world.forget_answers();
@@ -63,7 +74,7 @@ pub fn soak(away: Away, minutes: u64, mut sample: impl FnMut(Footprint)) -> Resu
             // These disks are in the heap that is measured, and a chronicle grows by design (K11).
             disk.chronicle = disk.chronicle.split_off(&disk.trimmed_below);
         }
-        sample(Footprint { minute, disk_bytes });
+        sample(Footprint { minute, ledger_bytes, log_share });
     }
     check::settle(&mut world)
 }

@@ -41,6 +41,11 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 }
 
 #[test]
+fn a_self_trade_that_is_repeated_after_its_owners_offer_has_gone_is_no_breach() {
+    simulate(2325, &[], false).unwrap();
+}
+
+#[test]
 fn the_first_seeds_keep_every_promise_between_sites() {
     each(0..24, |seed| simulate_sites(seed, &[], false));
 }

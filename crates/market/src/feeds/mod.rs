@@ -15,6 +15,16 @@ use harbourline_types::{GoneOffer, MarketId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+impl crate::Exchange {
+    /// The size of a checkpoint, less the candles in it. It is for tests of leaks.
+    pub fn bytes_but_candles(&self) -> usize {
+        let candles =
+            self.feeds.markets.values().map(|it| harbourline_types::codec::size(&it.charts));
+        crate::checkpoint::freeze(self).map(|chunk| chunk.len()).sum::<usize>()
+            - candles.sum::<usize>()
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Feeds {
     markets: BTreeMap<MarketId, Feed>,

@@ -125,6 +125,9 @@ fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Reco
         let Some(met_at) = closed.map(|it| it.0).or(told).filter(|_| said.id == order.id) else {
             continue;
         };
+        // A repeat gets the first answer.
+        let first_sent =
+            world.sent.iter().find(|it| it.id == order.id).map_or(order.at, |it| it.at);
         let crosses = |theirs: &Limit| {
             order.act.action.limits().any(|ours| {
                 (theirs.market, theirs.side) == (ours.market, ours.side.opposite())
@@ -143,7 +146,7 @@ fn check_own_offers(world: &World, answered: &[(&Sent, &Answer)], records: &Reco
                 return true;
             };
             // A sender ends a bid alone in a cut, and at its expiry by its own clock (D14, D18).
-            order.at <= gone_at
+            first_sent <= gone_at
                 || world.plan.during(other.at..met_at).may_part(&groups(world, other))
                 || placed(other).is_some_and(|it| it.expires_at.is_some())
                 || !is_sound(world, &groups(world, other))
