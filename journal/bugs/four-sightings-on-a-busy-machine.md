@@ -1,6 +1,6 @@
 # Failures on a busy machine
 
-**Open.** None is traced. Each came while other builds and tests shared the cores.
+**Partly fixed.** The third and the fourth are [traced and fixed](../1960-the-checks-that-were-put-back.md#tests-that-fail-now-and-then), and the second is not traced. Each came while other builds and tests shared the cores.
 
 | What | Since |
 |---|---|

@@ -23,4 +23,13 @@ We do not know whether format 6 could do the first two.
 
 [A later search](../1402-the-books-last-gate.md), with liars and handovers, had an order refused as `group_unreachable` in seed 34000824. Between sites, by a patch that was not kept, three more had that, and two had an order that was not sent. None was traced.
 
+**Run again at their commits,** all five still fail there.
+
+| Seed | What its record shows |
+|---|---|
+| 9244758 | No bug. The order was cancelled 4 ms after it was called for, and ended unsent at that moment, as in [seed 8135273](sim-cancelled-order-counts-as-overload.md). |
+| 9340251 | The order and its first repeat were both told that it had filled, and its own group's history is sound. Only the late repeat, through the forging group's broker, was told `Conflict`. That says that a group has more than one faulty member, which was true. Why it took 15.7 s was not traced. |
+| 9130776, 9343472 | Both have a twin, on links of 10 to 30 ms. Not traced further. |
+| 9238265 | There was no fault, and the matching in which it waited has been deleted. Not traced further. |
+
 **Tests.** 9300874 is an expected failure in the simulator's `seeds`, as `known_issue_a_take_is_refused_between_sound_groups_that_have_just_started`. With the one book 9130776 and 9340251 run differently and pass, though nothing was fixed. Trace them at `c06c001c`.

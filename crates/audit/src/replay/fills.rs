@@ -23,6 +23,7 @@ pub(super) struct Reservation {
     lots: Lots,
     /// The group that holds the other asset.
     with: GroupId,
+    /// From where it is under way. A sweep may reserve in one book and wait in another, so that is its grant.
     pub at: RecordRef,
 }
 
@@ -123,6 +124,9 @@ impl Replay {
             Message::Fill(fill, Step::Open(open)) if is_new => self.opened(*fill, open),
             Message::Fill(fill, Step::Funded(_)) if is_new => self.funded(*fill),
             Message::Fill(fill, Step::Granted(trades)) if is_new && self.has_one_book() => {
+                let held =
+                    self.fills.get_mut(*fill).into_iter().flat_map(|it| &mut it.reservations);
+                held.for_each(|it| it.at = self.at);
                 self.note_granted(*fill, trades);
                 self.note_answered(*fill, true);
                 Ok(())

@@ -1,6 +1,7 @@
 //! A stop lists each fill that still holds one of its orders, and a switch tells of their end (O8).
 
 use super::Replay;
+use super::rule::{Has, Rule};
 use crate::Map;
 use crate::violation::{Check, fault, require};
 use harbourline_types::{
@@ -30,7 +31,8 @@ impl Replay {
         by: Option<ActionId>,
         fills: Vec<FillId>,
     ) {
-        if self.rules >= SINCE && fills.len() < MAX_FINISHED {
+        let is_checked = !self.has_one_book() || self.rules.has(Rule::OneLine);
+        if self.rules >= SINCE && fills.len() < MAX_FINISHED && is_checked {
             self.stops.list(&owner, fills.clone());
         }
         if by.is_none() && (!fills.is_empty() || self.has_one_book()) {
