@@ -4,4 +4,4 @@
 
 [A valve that goes by load](../1780-a-valve-driven-by-load.md) lost about as many fills, and was not kept. In these scenes the hub's processors are full with no fault, and a fault adds work, so we doubt that any rule of admission can pass them.
 
-**Test.** In the simulator's `drill::strain`, these are expected to fail: `known_issue_close_to_capacity_a_pause_in_each_group_costs_fills`, `known_issue_close_to_capacity_a_restart_costs_fills`, `known_issue_close_to_capacity_a_stall_costs_fills` and `known_issue_close_to_capacity_a_short_cut_costs_fills`. That of a single pause now [shows something worse](full-hub-stalls-for-a-minute.md).
+**Test.** In the simulator's `drill::strain`, these are expected to fail: `known_issue_close_to_capacity_a_pause_costs_fills`, `known_issue_close_to_capacity_a_pause_in_each_group_costs_fills`, `known_issue_close_to_capacity_a_restart_costs_fills`, `known_issue_close_to_capacity_a_stall_costs_fills` and `known_issue_close_to_capacity_a_short_cut_costs_fills`.

@@ -1,14 +1,13 @@
-# After a pause, a hub with no time to spare can stall for over a minute
+# After a pause, a hub with no time to spare stalled for over a minute
 
-**Open.** The simulator's drill of one paused member, close to capacity, had only [cost fills](fault-near-capacity-has-orders-refused.md). At `9b8c96b8` and `576ca60c` it fails in another way.
+**Fixed.** Found by the simulator's drill of one paused member, close to capacity. The pause [still costs fills](fault-near-capacity-has-orders-refused.md).
 
-**How it shows.** The member wakes after 6 s, and the load ends 6 s later. The hub's commits then come 5 to 10 s apart. All 1,515 orders are answered in the end, and 378 takers get no fill.
+**How it showed.** The member wakes after 6 s, and the load ends 6 s later. The hub's commits then came 5 to 10 s apart, and 100 orders were unanswered a minute after the pause. With other delays on the links it was one run of eight.
 
-| Seconds after the pause | 6 | 15 | 30 | 60 | 90 |
-|---|---|---|---|---|---|
-| Unanswered orders | 333 | 126 | 106 | 100 | 0 |
-| The hub's height | 45 | 49 | 51 | 55 | 76 |
+**Cause.** The hub ordered copies. A stream whose acknowledgement is late goes by all three routes, and its ledger says its oldest messages again twice a second. Each member put every copy in its block, and sent that to its mates. Those copies came by the clock, so a longer round made a larger block, and that a longer round. [1980](../1980-a-late-group-orders-each-copy-once.md) has the trace.
 
-**Cause.** Not traced, and no change has been blamed. It may be old, and have been dealt to this seed by chance: [1780](../1780-a-valve-driven-by-load.md#close-to-capacity) saw the same with no valve, where all the work was other groups' messages. Our guess is that partners repeat their streams faster than the hub orders them ([1840](../1840-every-timeout-and-what-it-starts.md)). The drill does not stall with [`certificates-on-demand.patch`](../1641-certificates-on-demand.md), which may be chance too.
+**Fix.** A member holds a certificate until its next block has room, and drops it if the same has been ordered. In a busy group, a later route lets the earlier ones go first.
 
-**Test.** `known_issue_close_to_capacity_a_pause_leaves_orders_unanswered_for_a_minute` is that drill, unchanged. Only the failure that it expects is new.
+**Cost.** If the first route to a busy group fails without being closed, each message waits two more of its blocks, or four if the second has failed too.
+
+**Tests.** `drill::strain::close_to_capacity_the_backlog_of_a_pause_ends_with_the_load` in the simulator. In `replica`, `r2_a_busy_group_orders_a_certificate_once_whichever_routes_bring_it` and `r2_a_backlog_of_many_blocks_is_ordered_little_more_than_once`.

@@ -38,6 +38,11 @@ impl Inbox {
         (self.epoch, self.applied)
     }
 
+    /// Whether a message has come ahead of one that is still missing.
+    pub fn has_gap(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+
     pub fn has_applied(&self, sequence: u64) -> bool {
         (1..=self.applied).contains(&sequence)
     }

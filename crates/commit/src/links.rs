@@ -228,9 +228,11 @@ impl World for Live<'_> {
     }
 
     fn pace(&self, of: GroupId) -> Option<Pace> {
-        let outbox = &self.links.each.get(&of)?.outbox;
+        let Link { outbox, inbox, .. } = self.links.each.get(&of)?;
         let left = outbox.silent_at().checked_sub(self.running_time()).filter(|left| *left > 0)?;
-        let pace = Pace { silent_at: self.now() + left, owes_from: outbox.oldest_sent_at() };
+        // An acknowledgement may come by one route before the answer that went by another.
+        let owes_from = if inbox.has_gap() { Some(0) } else { outbox.oldest_sent_at() };
+        let pace = Pace { silent_at: self.now() + left, owes_from };
         self.reaches(of).then_some(pace)
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Pace {
     /// When it will be, unless it acknowledges more.
     pub silent_at: Millis,
-    /// The running time of the oldest message that it has yet to acknowledge.
+    /// The running time of the oldest message that it has yet to acknowledge, or whose answer may be on its way.
     pub owes_from: Option<Millis>,
 }
 
@@ -35,12 +35,12 @@ impl Patience {
         pace.owes_from.filter(|from| *from <= self.spoke_at).map(|_| pace.silent_at)
     }
 
-    /// The same for the home of a star, which may itself be waiting, and appeals for all if it must (F8). It is
+    /// The same for a `group` of a star that may itself be waiting for a third, and appeals if it must (F8). It is
     /// given something to acknowledge, to show that it is still there.
-    pub fn for_home(&self, world: &mut impl World, home: GroupId) -> Option<Millis> {
-        let pace = world.pace(home)?;
+    pub fn for_waiter(&self, world: &mut impl World, group: GroupId) -> Option<Millis> {
+        let pace = world.pace(group)?;
         if pace.owes_from.is_none() {
-            world.send(home, Message::Ack);
+            world.send(group, Message::Ack);
         }
         Some(pace.silent_at)
     }

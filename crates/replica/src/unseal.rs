@@ -286,7 +286,7 @@ impl<M: Machine> Unsealer<M> {
         }
     }
 
-    fn follow_dealing(&mut self, cx: &Context, order: &mut Order, sealing: &Sealing) {
+    fn follow_dealing(&mut self, cx: &mut Context, order: &mut Order, sealing: &Sealing) {
         let (keyholder, committee) = (&mut self.giver.keyholder, order.committee());
         keyholder.take_if(|holder| holder.epoch() != committee.epoch());
         let holder = keyholder.get_or_insert_with(|| {

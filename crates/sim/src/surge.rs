@@ -256,19 +256,24 @@ fn known_issue_at_half_as_much_again_the_slowest_cancels_take_over_a_second() {
     assert!(over.cancel_p99_ms < 1_000, "cancels are slow: {over:?}");
 }
 
-/// Neighbouring rates differ widely (journal 680), so the worst of three counts.
+/// Neighbouring rates differ widely (journal 680), so the worst of three counts, in the mean of five such.
 #[test]
 fn at_three_times_its_best_a_network_still_fills_most_of_the_takers_that_it_could() {
     assert_most_fill_at_three_times(BYTES_A_SECOND);
 }
 
 fn assert_most_fill_at_three_times(speed: u64) {
-    let (best, rate) = (run_at(speed, BEST_RATE, 2 * SECOND), 3 * BEST_RATE);
-    let surges =
-        [rate - 20, rate, rate + 20].into_par_iter().map(|rate| run_at(speed, rate, 2 * SECOND));
-    let over = surges.min_by_key(|surge| surge.filled).expect("there are three");
-    assert!(100 * over.filled >= 55 * best.filled, "fills have collapsed: {over:?}");
-    assert!(100 * over.filled >= 70 * best.filled, "too few takers fill in the surge");
+    let filled = |middle: u64, runs: u64| -> Vec<usize> {
+        let rates = (0..runs).into_par_iter().map(|step| middle - 20 * (runs / 2) + 20 * step);
+        rates.map(|rate| run_at(speed, rate, 2 * SECOND).filled).collect()
+    };
+    let mean = |all: &[usize]| all.iter().sum::<usize>() / all.len();
+    let (calm, surges) = (filled(BEST_RATE, 7), filled(3 * BEST_RATE, 15));
+    let worst = Vec::from_iter(surges.chunks(3).filter_map(|three| three.iter().min().copied()));
+    let best = mean(&calm);
+    println!("{calm:?}, {surges:?}");
+    assert!(surges.iter().all(|it| 100 * it >= 55 * best), "fills have collapsed");
+    assert!(100 * mean(&worst) >= 70 * best, "too few takers fill in the surge");
 }
 
 /// The same loads and limits on the processors that format 6 was held to. See

@@ -2,7 +2,7 @@
 
 use crate::network::{Network, TICK};
 use harbourline_commit::limits::{FAR_BEHIND_MS, UNREACHABLE_MS};
-use harbourline_types::{Envelope, GroupId, Message, Millis, Reason};
+use harbourline_types::{Envelope, GroupId, Message, Millis, Reason, Step};
 
 const SWEEP: &[(u16, u16)] = &[(0, 1), (0, 2), (0, 3)];
 
@@ -54,6 +54,39 @@ fn slow_orders_settle_with_no_appeal() {
         let network = congest(0, hop_ms, |it| it.order(0, 1));
         assert_eq!((network.tally(0), has_appealed(&network)), ((90, 0), false), "{hop_ms} ms");
     }
+}
+
+#[test]
+fn an_acknowledgement_that_overtakes_its_answer_starts_no_appeal() {
+    let mut network = warm(0);
+    network.order(0, 1);
+    // The maker's Ready is on its way, and the home's will be late.
+    network.run(150);
+    network.lag = |it| if matches!(it, Message::Fill(_, Step::Ready(_))) { 3_200 } else { 0 };
+    network.run(1_550);
+    network.order(0, 1);
+    network.run(1_600);
+    network.lag = |_| 0;
+    network.heal_and_check();
+    assert!(!has_appealed(&network));
+}
+
+#[test]
+fn a_sweeps_pair_waits_for_a_partner_that_waits_for_the_home() {
+    let mut network = warm(0);
+    network.sweep(&[(0, 1), (1, 2)]);
+    let readys = |network: &Network| {
+        let said = network.said(2).into_iter();
+        said.filter(|it| matches!(it, Message::Fill(_, Step::Ready(_)))).count()
+    };
+    let before = readys(&network);
+    while readys(&network) == before {
+        network.tick();
+    }
+    network.cuts.insert((0, 2));
+    network.run(1_300);
+    network.heal_and_check();
+    assert!(!has_appealed(&network));
 }
 
 #[test]

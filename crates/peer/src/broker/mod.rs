@@ -186,7 +186,7 @@ impl Broker {
     pub fn reroute(&mut self, cx: &mut Context, shared: &mut Shared, changed: GroupId) {
         let (genesis, ours) = (cx.genesis.clone(), cx.group());
         for group in genesis.groups().filter(|group| [*group, ours].contains(&changed)) {
-            let again = self.requests.leave_closed(cx.now.monotonic, group, &shared.routing.health);
+            let again = self.requests.leave_closed(cx.now.monotonic, group, &shared.routing);
             self.send_again(cx, shared, again);
         }
     }

@@ -5,7 +5,6 @@ use super::way::Lane;
 use crate::Map;
 use crate::routing::Routing;
 use crate::routing::pairing::ROUTES;
-use crate::routing::route_health::RouteHealth;
 use crate::routing::table::{FIRST_WAIT, RouteTable};
 use harbourline_flow::Due;
 use harbourline_types::{ActionId, Class, GroupId, Input, Micros, SEATS, Seat};
@@ -71,6 +70,12 @@ pub struct Requests {
     late: Vec<Option<Seat>>,
     openings: Vec<Openings>,
     due: Due,
+}
+
+/// Until when nothing goes again to a `group` that has been away as a whole. No route is better than another
+/// meanwhile. Its members then come back one by one, most likely with all that they were sent.
+fn spared_until(now: Micros, group: GroupId, routing: &Routing) -> Micros {
+    routing.health.last_away(now, group).map_or(0, |at| at + routing.table.patience(group))
 }
 
 impl Requests {
@@ -233,6 +238,7 @@ impl Requests {
                 let Some((deadline, sent, id, by, lane)) = due.min_by_key(|it| (it.0, it.1)) else {
                     break;
                 };
+                let deadline = deadline.max(spared_until(now, group, routing));
                 if deadline > now {
                     self.due.by(deadline);
                     break;
@@ -280,9 +286,12 @@ impl Requests {
         &mut self,
         now: Micros,
         group: GroupId,
-        health: &RouteHealth,
+        routing: &Routing,
     ) -> Vec<Outgoing> {
-        let closed = health.closed(now, group);
+        if now < spared_until(now, group, routing) {
+            return Vec::new();
+        }
+        let closed = routing.health.closed(now, group);
         self.take_off(now, group, |seat, _| closed[seat.index()])
     }
 
@@ -501,13 +510,25 @@ mod tests {
             let mut bench = Bench::warm();
             let id = bench.send(100_000, 1);
             bench.routing.health.set_down(101_000, stopped, true);
-            assert_eq!(bench.requests.leave_closed(101_000, FAR, &bench.routing.health).len(), 1);
+            assert_eq!(bench.requests.leave_closed(101_000, FAR, &bench.routing).len(), 1);
             assert_eq!(bench.routing.seat(101_000, FAR), Seat(2));
             bench.requests.went_by(&id, Seat(2));
-            assert_eq!(bench.requests.leave_closed(102_000, FAR, &bench.routing.health).len(), 0);
+            assert_eq!(bench.requests.leave_closed(102_000, FAR, &bench.routing).len(), 0);
             bench.routing.health.set_down(103_000, stopped, false);
             assert_eq!(bench.routing.seat(103_000, FAR), Seat(1));
         }
+    }
+
+    #[test]
+    fn a_group_that_has_stalled_gets_no_copies_until_it_has_had_the_time_to_answer() {
+        let mut bench = Bench::warm();
+        let member = |seat| PeerId::new(FAR, Seat(seat));
+        (0..3).for_each(|seat| _ = bench.routing.health.set_down(100_000, member(seat), true));
+        bench.send(100_000, 1);
+        assert_eq!(bench.resent(4_000_000), 0);
+        bench.routing.health.set_down(5_000_000, member(2), false);
+        assert_eq!(bench.requests.leave_closed(5_000_000, FAR, &bench.routing).len(), 0);
+        assert_eq!([LEAST - 1, LEAST].map(|wait| bench.resent(5_000_000 + wait)), [0, 1]);
     }
 
     #[test]

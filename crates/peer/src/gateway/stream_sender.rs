@@ -123,7 +123,7 @@ impl StreamSender {
     }
 
     /// How many open routes to `group` come before this member's. A closed one comes last.
-    fn turn(&self, now: Micros, group: GroupId, health: &RouteHealth) -> u64 {
+    pub fn turn(&self, now: Micros, group: GroupId, health: &RouteHealth) -> u64 {
         let closed = health.closed(now, group);
         if closed[health.route_of(self.me).index()] {
             return closed[..ROUTES].iter().filter(|closed| !**closed).count() as u64;

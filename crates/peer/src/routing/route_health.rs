@@ -22,6 +22,8 @@ pub struct RouteHealth {
     disgraced_until: [Micros; SEATS],
     /// For each group, until when each of its members is taken to be down.
     down_until: Vec<[Micros; SEATS]>,
+    /// For each group, when one of its routes last came up after all three were down.
+    back_at: Vec<Option<Micros>>,
     warnings: Vec<Warnings>,
     lapses: Due,
 }
@@ -51,6 +53,7 @@ impl RouteHealth {
             silent: [false; SEATS],
             disgraced_until: [0; SEATS],
             down_until,
+            back_at: vec![None; groups],
             warnings,
             lapses: Due::default(),
         }
@@ -58,6 +61,7 @@ impl RouteHealth {
 
     pub fn grow(&mut self, groups: usize) {
         self.down_until.resize(groups, [0; SEATS]);
+        self.back_at.resize(groups, None);
         self.warnings.resize_with(groups, Warnings::default);
     }
 
@@ -102,6 +106,12 @@ impl RouteHealth {
         [either, down, silent].into_iter().find(leaves_one).unwrap_or_default()
     }
 
+    /// When the members on all routes to `group` were last down at once, which may be `now`.
+    pub fn last_away(&self, now: Micros, group: GroupId) -> Option<Micros> {
+        let is_down = |route: &Seat| self.is_down(now, self.server(group, *route));
+        Seat::ALL[..ROUTES].iter().all(is_down).then_some(now).or(self.back_at[group.index()])
+    }
+
     fn is_down(&self, now: Micros, peer: PeerId) -> bool {
         now < self.down_until[peer.group().index()][peer.seat().index()]
     }
@@ -131,6 +141,7 @@ impl RouteHealth {
 
     /// Returns whether that is news.
     pub fn set_down(&mut self, now: Micros, peer: PeerId, down: bool) -> bool {
+        self.back_at[peer.group().index()] = self.last_away(now, peer.group());
         let until = &mut self.down_until[peer.group().index()][peer.seat().index()];
         let was_down = now < std::mem::replace(until, if down { now + LEASE } else { 0 });
         was_down != down

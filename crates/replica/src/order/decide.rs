@@ -113,7 +113,8 @@ impl Order {
         self.requeue_own(cx, self.position.frontier.floor(cx.me.index()));
         self.trim_dag(cx);
         let joined = self.epoch.words.join(&mut gathered.inputs, self.position.is_checkpoint_due());
-        self.standby.note_joined(joined);
+        let joined = joined.len();
+        self.standby.note_ordered(cx, &gathered.inputs, joined);
         Some(Decided { commit: gathered.commit(&self.position, now), sealed, log_bytes })
     }
 

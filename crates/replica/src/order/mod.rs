@@ -213,11 +213,11 @@ impl Order {
     /// Queues an input for this member's next block (G4).
     pub fn submit(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         input: Input,
         urgency: Urgency,
     ) -> Result<(), SubmitError> {
-        let Some(input) = self.standby.keep(input, urgency) else { return Ok(()) };
+        let Some(input) = self.standby.keep(cx, input, urgency) else { return Ok(()) };
         self.queue.push(input, urgency, &cx.settings, cx.now.monotonic)
     }
 

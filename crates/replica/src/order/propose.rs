@@ -153,6 +153,7 @@ impl Order {
         let carries = self.pacer.make_block(may_carry.then_some(demand), now)
             || (overflows && role != Role::Pass);
         if carries {
+            self.standby.waves += 1;
             let queueing = self.queueing_delay(cx);
             self.queue.valve.adjust(now, self.pacer.policy.patience, queueing);
         }

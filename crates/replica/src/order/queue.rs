@@ -23,8 +23,11 @@ const FAILOVER: Micros = 1_500_000;
 /// so that their size does not limit a group that has cores to spare.
 const QUICK: (Micros, u64) = (60_000, 4);
 const QUICK_FACTOR: usize = 4;
-/// Streams may fill this many times a block's usual size. Copies make them larger than the requests behind them.
-const STREAM_FACTOR: usize = 8;
+
+/// The bytes of streams that a block may hold. Proofs make them larger than the requests behind them.
+pub fn stream_share(block_bytes: usize) -> usize {
+    8 * block_bytes
+}
 
 fn work_of(input: &Input) -> usize {
     if let Input::Request { request, .. } = input { 2 + request.request.actions.len() } else { 0 }
@@ -173,6 +176,15 @@ impl InputQueue {
         self.valve.note_commit(now, took, is_ordered);
     }
 
+    pub fn stream_bytes(&self) -> usize {
+        self.lanes[BEGUN].bytes.len()
+    }
+
+    /// Whether own blocks are ordered as soon as the distance allows.
+    pub fn is_quick(&self) -> bool {
+        self.is_quick
+    }
+
     /// Puts the inputs of a block that will never be ordered ahead of all others.
     pub fn requeue(&mut self, inputs: Vec<Input>, payload: &[u8], now: Micros) {
         if !inputs.is_empty() {
@@ -192,7 +204,7 @@ impl InputQueue {
         let (mut taken, mut all) = ([Load::default(); LANES], Load::default());
         let allowances = Kind::ALL.map(|kind| self.valve.allowance(now, kind));
         let shares: [(&[usize], usize); 3] = [
-            (&[BEGUN], STREAM_FACTOR * self.block_bytes),
+            (&[BEGUN], stream_share(self.block_bytes)),
             (&[Kind::Cancel as usize], self.share()),
             (&[Kind::Sealed as usize, Kind::Plain as usize], self.share()),
         ];

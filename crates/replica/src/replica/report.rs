@@ -133,7 +133,9 @@ impl<M: Machine> Replica<M> {
 
     /// Whether it could take another member's place at once.
     pub fn keeps_up(&self, now: Micros) -> bool {
-        self.is_caught_up() && self.behind(now) < FAR_BEHIND
+        // A resting spare gets all that it lacks at once, and its clients wait for turns about as long as its lag.
+        let limit = if self.is_resting() { FAR_BEHIND / 2 } else { FAR_BEHIND };
+        self.is_caught_up() && self.behind(now) < limit
     }
 
     /// Set while two other members or more contradict this one's ledger (R6).

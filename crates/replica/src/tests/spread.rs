@@ -141,6 +141,41 @@ fn r7_a_certificate_waits_unchecked_only_while_words_are_enough() {
     assert_eq!(world.processes[0].replica.as_mut().unwrap().take_forgers(), [sender()]);
 }
 
+/// The copies that are ordered of 240 certificates. They come so many at a `time`,
+/// each by every one of `routes`.
+fn copies_ordered(routes: &[usize], time: usize) -> u64 {
+    // Its commits are late, so the group is busy.
+    let mut conditions = Conditions { delay: HOP, sync: 400 * MS, ..Conditions::default() };
+    conditions.settings.block_bytes = 1 << 10;
+    let mut world = World::beside_another_group(conditions);
+    ALL.into_iter().for_each(|p| world.start(p));
+    load(&mut world, &SOUND, 8 * SECOND);
+    let (genesis, records) = (world.genesis.clone(), [Record::Gone(Vec::new())]);
+    for heights in Vec::from_iter(1..=240).chunks(time) {
+        for (&height, &p) in heights.iter().flat_map(|it| routes.iter().map(move |p| (it, p))) {
+            let commit =
+                fixture::certify(&genesis, (GroupId(1), height, 0), Digest::ZERO, &records);
+            world.processes[p].replica.as_mut().unwrap().set_turn(GroupId(1), p as u8);
+            world.give(p, Input::Stream(commit.extract(&[0])), Urgency::Urgent);
+        }
+        load(&mut world, &SOUND, 310 * MS);
+    }
+    load(&mut world, &SOUND, 8 * SECOND);
+    world.settle(&ALL, false);
+    SOUND.map(|p| world.replica(p).status().counters.certificates_needed).iter().sum()
+}
+
+#[test]
+fn r2_a_busy_group_orders_a_certificate_once_whichever_routes_bring_it() {
+    assert_eq!([&SOUND[..], &[1, 2], &[2]].map(|routes| copies_ordered(routes, 5)), [240; 3]);
+}
+
+#[test]
+fn r2_a_backlog_of_many_blocks_is_ordered_little_more_than_once() {
+    let copies = copies_ordered(&SOUND, 240);
+    assert!((240..360).contains(&copies), "{copies}");
+}
+
 /// It was sent nothing while it rested, so nobody has withheld what it then fetches.
 #[test]
 fn g7_a_spare_that_wakes_is_not_sent_each_block_three_times() {

@@ -33,18 +33,23 @@ fn short_cut() -> Case {
     (Fault::Cut(Cut { inside, outside, blocks_in: true, blocks_out: true }), 1_300 * MILLISECOND)
 }
 
-/// The takers that get no fill, until 6 s after the fault.
-fn unfilled(speed: u64, case: Option<Case>) -> usize {
+/// The takers until 6 s after the fault, with the trade and the network's delays of `seed`.
+fn run(speed: u64, case: Option<Case>, seed: u64) -> Vec<Taker> {
     let conditions =
         Conditions { latency: 300, jitter: 1_000, sync_time: 1_000, checkpoint_bytes: 16 << 20 };
-    let mut plan = Plan { distance: sites::even, ..Plan::idle(4, GROUPS, conditions) };
+    let mut plan = Plan { distance: sites::even, ..Plan::idle(seed, GROUPS, conditions) };
     let healed_at = BEGINS + case.as_ref().map_or(0, |(_, lasting)| *lasting);
     plan.faults.extend(case.map(|(fault, _)| (BEGINS, healed_at, fault)));
     add_trade(&mut plan, SECOND..healed_at + 6 * SECOND, ORDER_GAP);
     let mut world = World::new(&plan, false).unwrap();
     world.limit_processors(speed);
     remembering_signatures(|| world.run_until(healed_at + 60 * SECOND)).unwrap();
-    takers_of(&world).iter().filter(|taker| !taker.filled).count()
+    takers_of(&world)
+}
+
+/// Those that get no fill.
+fn unfilled(speed: u64, case: Option<Case>) -> usize {
+    run(speed, case, 4).iter().filter(|taker| !taker.filled).count()
 }
 
 #[test]
@@ -65,6 +70,19 @@ fn assert_carried_close_to_capacity(case: Case) {
     let (sound, faulty) = rayon::join(|| unfilled(BARELY, None), || unfilled(BARELY, Some(case)));
     assert_eq!(sound, 0, "the load is too much with no fault");
     assert_eq!(faulty, 0, "the fault costs fills");
+}
+
+/// See journal/bugs/full-hub-stalls-for-a-minute.md.
+#[test]
+fn close_to_capacity_the_backlog_of_a_pause_ends_with_the_load() {
+    let (_, lasting) = pause();
+    let load_ends = BEGINS + lasting + 6 * SECOND;
+    // In these seeds groups know that they are spread over sites.
+    [4, 5, 6, 7, 12, 13, 14, 15].into_par_iter().for_each(|seed| {
+        let ends = run(BARELY, Some(pause()), seed).into_iter().map(|it| it.at + it.wait);
+        let late = ends.max().unwrap().saturating_sub(load_ends);
+        assert!(late < 10 * SECOND, "with seed {seed}, an answer came {late} µs after the load");
+    });
 }
 
 #[test]
