@@ -21,4 +21,6 @@ None is better, so none was kept, whatever it might do to the test's own rates. 
 
 [A valve that goes by load](../1780-a-valve-driven-by-load.md) passed this test in an early form, and failed it in the form that real machines needed. It was not kept.
 
+Later runs over 500 ms had [another cause](../1981-the-tests-of-overload-on-many-seeds.md#the-spare), a spare that was behind, which is mended.
+
 **Test.** None shows it now. With later changes its six rates all pass again, though the cause stands, so it is an ordinary test once more.

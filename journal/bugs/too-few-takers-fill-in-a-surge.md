@@ -13,4 +13,4 @@ That test asks that the worst of three rates near 3,000 actions a second fill 70
 
 **Cause.** Not traced. [The valve](../1780-a-valve-driven-by-load.md) is where to look.
 
-**Test.** None shows it. The test above is unchanged.
+**Test.** None shows it. The test above [now takes many runs](../1981-the-tests-of-overload-on-many-seeds.md#takers-that-fill). Since copies are [ordered once](../1980-a-late-group-orders-each-copy-once.md), the mean is about 385, and the worst of 39 runs has 331.

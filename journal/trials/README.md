@@ -234,3 +234,5 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 `certificates-on-demand.patch` applies to `576ca60c`. It sends a certificate only when words have failed, and gives a busy group's spare and slow member less to do ([1641](../1641-certificates-on-demand.md)). `soft-demotion.patch` and `bytes-by-kind.patch` were made on earlier forms of it: one lets a slow member keep its route, and the other counts a member's bytes. `surge-trials.patch` goes on top of it and `valve-by-load.patch`, and has the switches of [1640](../1640-format-8-on-forty-machines.md#three-times-the-load).
 
 `bytes-after-a-stall.patch` counts what a group orders and sends by kind, and how much of that is copies ([1870](../1870-after-a-stall-of-the-hub.md)).
+
+These apply to `7f91e5e9` ([1981](../1981-the-tests-of-overload-on-many-seeds.md)). `trace-a-member.patch` prints what one simulated member spends its time on, with `XT` as its number plus one. `shared-window.patch` has a hub's partners' orders share its window. `no-copies-in-an-overload.patch` sends nothing again when a route to an overloaded group closes.
