@@ -10,6 +10,6 @@
 
 **Rejected.** Having the client hang up when it has waited. That would also cut off a slow honest broker with a seat, which has no other peer to offer. Giving each session any peer would lose the near one that `--via` names.
 
-**Cost.** While a group is stopped, a session that waits for it moves every few seconds. A peer that withholds only history is not left, since a fetch may truly take long.
+**Cost.** While a group was stopped, a session that waited for it moved every few seconds, until [a later fix](seatless-broker-blames-its-peer.md). A peer that withholds only history is not left, since a fetch may truly take long.
 
 **Test.** `test_a_broker_with_no_seat_moves_a_session_from_a_peer_that_censors`.

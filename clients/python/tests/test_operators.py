@@ -107,8 +107,7 @@ async def test_a_member_of_a_group_that_is_down_blames_no_other(
     assert answers == ['harbourline_group_answers{asset="EUR"} 0']
 
 
-@known("a repeated read is blamed on the peer behind the session")
-async def test_known_issue_a_seatless_broker_keeps_a_session_while_one_group_is_down(
+async def test_a_seatless_broker_keeps_a_session_while_one_group_is_down(
     dev: Founded, stack: ExitStack
 ) -> None:
     command = [BINARY, "broker", "--genesis", str(dev.genesis), "--http", "127.0.0.1:0"]
@@ -124,8 +123,7 @@ async def test_known_issue_a_seatless_broker_keeps_a_session_while_one_group_is_
         sessions = len(proxy.handshakes)
         with pytest.raises(hl.Unavailable):
             await client.fetch_balance(["GOLD"])
-        if len(proxy.handshakes) > sessions:
-            raise Shown
+        assert len(proxy.handshakes) == sessions
 
 
 @known("the other group's half of the proof is not kept")

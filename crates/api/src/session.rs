@@ -16,9 +16,7 @@ use futures_util::{SinkExt, StreamExt, lock::Mutex};
 use harbourline_client::Session;
 use harbourline_types::limits::{MAX_CLIENT_MESSAGES, MAX_URL_FRAME};
 use harbourline_types::notice::Notice;
-use harbourline_types::{
-    BrokerMessage, ClientMessage, PeerId, Reason, SEATLESS, Seal, Topic, codec,
-};
+use harbourline_types::{BrokerMessage, ClientMessage, Reason, SEATLESS, Seal, Topic, codec};
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -42,9 +40,17 @@ pub async fn open(
     let (peer, session) = opened.map_err(|error| Code::Unavailable.because(error))?;
     Ok(upgrade.on_upgrade(async move |mut socket| {
         let open = call.app.sockets.count_one();
-        let (topics, watch) = (HashMap::new(), peer.map(|it| (it, Repeats::new())));
-        let meter = Meter { app: call.app, visitor, topics, calls_cancels: false, watch };
-        if let Some(reason) = relay(&mut socket, session, meter).await {
+        let (repeats, blame) = Repeats::watched_by(&client);
+        let (app, topics, repeats) = (call.app.clone(), HashMap::new(), peer.map(|_| repeats));
+        let meter = Meter { app, visitor, topics, calls_cancels: false, repeats };
+        let reason = tokio::select! {
+            reason = relay(&mut socket, session, meter) => reason,
+            () = blame => {
+                peer.into_iter().for_each(|peer| call.app.upstreams.avoid(peer));
+                Some(closing::for_now())
+            }
+        };
+        if let Some(reason) = reason {
             closing::close(socket, reason, open).await;
         }
     }))
@@ -65,10 +71,6 @@ async fn relay(socket: &mut WebSocket, session: Session, mut meter: Meter) -> Op
                     let Some((frame, refusals)) = meter.sift(frame).await else {
                         return Some(closing::for_misuse());
                     };
-                    if let Some((peer, _)) = meter.watch.as_ref().filter(|it| it.1.is_stuck) {
-                        app.upstreams.avoid(*peer);
-                        return Some(closing::for_now());
-                    }
                     to_peer.send(frame).await.ok()?;
                     if !refusals.is_empty() {
                         tell(codec::encode(&refusals).into()).await?;
@@ -114,8 +116,8 @@ struct Meter {
     topics: HashMap<Topic, (OwnedSemaphorePermit, Subscribed)>,
     /// Whether the last message said that the next seal holds only cancels.
     calls_cancels: bool,
-    /// The peer, if the broker has others to turn to.
-    watch: Option<(PeerId, Repeats)>,
+    /// Only a broker with no seat has other peers to turn to.
+    repeats: Option<Repeats>,
 }
 
 impl Meter {
@@ -142,7 +144,7 @@ impl Meter {
             match refused {
                 Some(refusal) => refusals.push(refusal),
                 None => {
-                    self.watch.iter_mut().for_each(|(_, repeats)| repeats.note(&message));
+                    self.repeats.iter_mut().for_each(|repeats| repeats.note(&message));
                     passed.extend(self.keeps_count_of(&message).then_some(message));
                 }
             }

@@ -1,19 +1,24 @@
 //! Chooses the peer behind a caller's session. A caller who lists only a broker with no seat cannot turn
-//! to another peer for itself, so that broker does it when the caller has to go on asking.
+//! to another peer for itself, so that broker does it when the caller has to go on asking
+//! a group that the broker itself can reach.
 
+use futures_util::{StreamExt, stream};
 use harbourline_client::{Client, Session};
-use harbourline_types::{ActionId, ClientMessage, PeerId};
+use harbourline_types::{ActionId, ClientMessage, GroupId, PeerId};
 use rand::seq::SliceRandom;
 use std::collections::HashMap;
-use std::io;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
+use std::{future, io};
+use tokio::sync::mpsc;
 
 /// A caller who still repeats a message after this long has had no answer that it could verify.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// How long a peer then comes last, and how long messages are remembered.
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 const MOST_WATCHED: usize = 1024;
+/// How many groups are asked at once for one session. As many more may wait.
+const MOST_ASKED: usize = 16;
 const MOST_DIALS: usize = 4;
 /// The time for each dial but the last.
 const DIAL_WITHIN: Duration = Duration::from_millis(1500);
@@ -52,12 +57,26 @@ impl Upstreams {
 pub struct Repeats {
     first_sent: HashMap<ActionId, Instant>,
     since: Instant,
-    pub is_stuck: bool,
+    /// When each group was last put to the test.
+    asked: HashMap<GroupId, Instant>,
+    unanswered: mpsc::Sender<GroupId>,
 }
 
 impl Repeats {
-    pub fn new() -> Repeats {
-        Repeats { first_sent: HashMap::new(), since: Instant::now(), is_stuck: false }
+    /// The future ends once the session's peer is to blame: a group that leaves the caller stuck answers
+    /// `client`. No other peer would do better with a group that is down.
+    pub fn watched_by(client: &Client) -> (Repeats, impl Future<Output = ()> + use<>) {
+        let (client, (unanswered, mut groups)) =
+            (client.with_timeout(STUCK_AFTER), mpsc::channel(MOST_ASKED));
+        let blame = async move {
+            let answers = stream::poll_fn(|cx| groups.poll_recv(cx)).map(|it| client.health(it));
+            let is_up = answers.buffer_unordered(MOST_ASKED).any(|it| future::ready(it.is_ok()));
+            if !is_up.await {
+                future::pending().await
+            }
+        };
+        let (first_sent, asked) = Default::default();
+        (Repeats { first_sent, since: Instant::now(), asked, unanswered }, blame)
     }
 
     pub fn note(&mut self, message: &ClientMessage) {
@@ -72,12 +91,16 @@ impl Repeats {
         let Some(id) = id else { return };
         let now = Instant::now();
         if let Some(first) = self.first_sent.get(&id) {
-            self.is_stuck |= now >= *first + STUCK_AFTER;
+            let last = self.asked.get(&id.group).map_or(first, |asked| asked.max(first));
+            if now >= *last + STUCK_AFTER && self.unanswered.try_send(id.group).is_ok() {
+                self.asked.insert(id.group, now);
+            }
             return;
         }
         let is_full = self.first_sent.len() >= MOST_WATCHED;
         if now >= self.since + if is_full { 2 * STUCK_AFTER } else { REMEMBERED_FOR } {
             (self.first_sent, self.since) = (HashMap::from([(id, now)]), now);
+            self.asked.clear();
         } else if !is_full {
             self.first_sent.insert(id, now);
         }
