@@ -122,7 +122,8 @@ impl OrderEdit {
     }
 
     pub async fn action(&self, cx: &Context) -> Result<Signable> {
-        if self.price.is_none() && self.amount.is_none() && self.options_given() == [false; 3] {
+        let has_text = [&self.price, &self.amount, &self.client_id].iter().any(|it| it.is_some());
+        if !has_text && self.full_size != Some(true) && self.options_given() == [false; 3] {
             return Err(bad("an edit needs something to change, such as a price or an amount"));
         }
         let (mut id, options) = (cx.id(&self.id).await?, self.options()?);

@@ -352,7 +352,14 @@ pub async fn fetch_claims(cx: &Context, ById { id }: ById) -> Result<Vec<Claim>>
         cx.client.record(unserved).await?;
         return Err(Code::Unavailable.because("its first claims were not served just now"));
     }
-    let units = cx.client.market_of(offer).await.ok().flatten().and_then(|it| cx.units(it).ok());
+    let market = match cx.client.market_of(offer).await.ok().flatten() {
+        // Its group forgets an offer soon after it has ended.
+        None if !claims.is_empty() => {
+            cx.client.order_as_signed(offer).await.ok().flatten().map(|it| it.limit.market)
+        }
+        known => known,
+    };
+    let units = market.and_then(|it| cx.units(it).ok());
     let shown = claims.into_iter().rev().map(|(_, claim)| {
         let (result, lots) = match claim.value.result {
             ClaimResult::Queued => ("queued".to_owned(), None),
@@ -396,6 +403,9 @@ pub async fn join_certificates(cx: &Context, FileTexts { texts }: FileTexts) -> 
     let each = texts.iter().map(|it| SavedCertificate::from_json(it));
     let joined =
         SavedCertificate::joining(&cx.genesis, each.collect::<Result<Vec<_>, _>>()?).to_json();
+    if texts.is_empty() {
+        return Ok(joined);
+    }
     match read(cx, &joined) {
         Ok((genesis, file)) => text_of(&genesis, &file),
         // It names an asset that this client has not heard of, and whoever checks it may have.

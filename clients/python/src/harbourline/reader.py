@@ -191,7 +191,7 @@ class Reader:
     ) -> Listed[Order]:
         """The last `limit` orders placed, or the first from `since`, oldest first."""
         page = await self._reads.fetchOrders(
-            {"market": symbol, "since": _time(since), "limit": limit, "ended": ended}
+            {"market": symbol, "since": _time(since), "limit": _limit(limit), "ended": ended}
         )
         return views.listed([*map(views.order, page["orders"])], page, since is not None)
 
@@ -357,7 +357,12 @@ class Reader:
     ) -> Listed[Candle]:
         """The last `limit` candles, or the first from `since`. An empty interval has none."""
         page = await self._reads.fetchOhlcv(
-            {"market": symbol, "timeframe": timeframe, "since": _time(since), "limit": limit}
+            {
+                "market": symbol,
+                "timeframe": timeframe,
+                "since": _time(since),
+                "limit": _limit(limit),
+            }
         )
         return views.listed([*map(views.candle, page["candles"])], page, since is not None)
 
@@ -478,4 +483,9 @@ def _page_query(
     symbol: str, since: int | None, limit: int, after: int | str | None
 ) -> calls.TradeQuery:
     start: calls.TradeQuery = {"since": _time(since), "after": _cursor(after)}
-    return start | {"market": symbol, "limit": limit, "byTime": True}
+    return start | {"market": symbol, "limit": _limit(limit), "byTime": True}
+
+
+def _limit(limit: int) -> int:
+    """Programs ask for all with `sys.maxsize`, and the core counts in 32 bits."""
+    return min(limit, 2**31 - 1) if isinstance(limit, int) else limit
