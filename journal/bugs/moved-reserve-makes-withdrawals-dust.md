@@ -17,4 +17,4 @@
 
 **What is left.** If over half of the supply was issued, no account is the heir. The bond then at most doubles, but the new account pools dust.
 
-**Tests.** `the_supply_of_a_closed_reserve_stays_unissued_in_the_account_that_it_is_moved_to` in `market`, and Python's `test_withdrawals_go_on_after_a_leaked_reserve_is_moved`, which was an expected failure.
+**Tests.** `the_supply_of_a_closed_reserve_stays_unissued_in_the_account_that_it_is_moved_to` in `market`, and Python's `test_withdrawals_go_on_after_a_leaked_reserve_is_moved`, which was an expected failure. `known_issue_a_moved_reserve_with_under_half_of_the_supply_pools_withdrawals` shows what is left.

@@ -10,4 +10,4 @@
 
 **Cost.** In a network of two groups, a new group whose own clocks are all far ahead keeps that time, as [any did once](panel-kb18-group-time-thrown-ahead.md). It cannot tell the two cases apart, and the promises assume that a group's own clocks are right.
 
-**Test.** `a_new_group_yields_only_to_a_whole_jury`, in `replica`.
+**Test.** `a_new_group_yields_only_to_a_whole_jury`, in `replica`. `known_issue_a_new_group_of_two_keeps_clocks_that_are_far_ahead` shows the cost, and is expected to fail.

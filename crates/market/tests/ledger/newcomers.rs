@@ -285,6 +285,19 @@ fn founders_that_split_between_two_numbers_for_one_symbol_give_the_higher_up() {
     assert!(s.joined(0) == ["TIN"], "neither joins");
 }
 
+/// journal/bugs/two-numbers-for-one-symbol.md
+#[test]
+#[should_panic(expected = "none joins")]
+fn known_issue_founders_that_split_between_three_numbers_for_one_symbol_admit_nothing() {
+    let files = [TIN, LEAD, GroupId(FOUNDERS + 2)].map(|number| newcomer(number, "TIN"));
+    let mut s = network();
+    for (founders, file) in [&[0][..], &[1], &[2, 3]].into_iter().zip(&files) {
+        s.approve(founders, file);
+    }
+    files.iter().for_each(|it| s.approve(&[0, 1, 2, 3], it));
+    assert!(s.joined(0) == ["TIN"], "none joins");
+}
+
 #[test]
 fn such_a_split_from_format_5_ends_though_the_founders_upgrade_in_turn() {
     use harbourline_market::{Admissions, rows::Row};

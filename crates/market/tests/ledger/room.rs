@@ -313,6 +313,23 @@ fn the_supply_of_a_closed_reserve_stays_unissued_in_the_account_that_it_is_moved
     }
 }
 
+/// journal/bugs/moved-reserve-makes-withdrawals-dust.md
+#[test]
+#[should_panic(expected = "withdrawals were pooled")]
+fn known_issue_a_moved_reserve_with_under_half_of_the_supply_pools_withdrawals() {
+    let (issuer, moved_to, owner) = (3, 2, 0);
+    let mut s = crate::rights::with_issuer(2);
+    s.set_room(Room { listed_dust: 1, ..Room::STANDARD });
+    let pay = |to, amount| Action::Transfer { to: account(to), amount };
+    run(&mut s, moved_to, pay(1, FUNDS)).unwrap();
+    run(&mut s, issuer, Action::grant(account(issuer), Rights::none())).unwrap();
+    run(&mut s, issuer, pay(moved_to, FUNDS)).unwrap();
+    let paid = (0..100).filter(|_| run(&mut s, owner, pay(moved_to, 1)).is_ok()).count();
+    let named = named_in_history(&s, moved_to).into_iter().filter(|amount| *amount == 1).count();
+    s.finish();
+    assert_eq!(named, paid, "withdrawals were pooled");
+}
+
 #[test]
 fn reads_and_what_keys_with_no_funds_send_in_vain_leave_a_history_that_still_audits() {
     let mut s = small_group(1);

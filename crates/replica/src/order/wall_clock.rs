@@ -438,6 +438,24 @@ mod tests {
         }
     }
 
+    /// journal/bugs/new-group-takes-one-groups-time.md
+    #[test]
+    #[should_panic(expected = "it keeps its own time")]
+    fn known_issue_a_new_group_of_two_keeps_clocks_that_are_far_ahead() {
+        let believed = |groups, witnesses| {
+            let mut clock = among(groups, at(0, 2 * YEAR));
+            for second in 0..100 {
+                let (wall, now) = (YEAR + 1_000 * second, second * 1_000_000);
+                (0..witnesses).for_each(|peer| clock.hear(PeerId(peer), wall, now));
+                clock.judge_start(at(second, YEAR + wall), 0);
+            }
+            assert!(clock.is_judged());
+            clock.believed(0)
+        };
+        assert_eq!(believed(3, 8), YEAR);
+        assert_eq!(believed(2, 4), YEAR, "it keeps its own time");
+    }
+
     #[test]
     fn a_time_that_was_told_long_ago_does_not_second_a_liars() {
         let mut clock = among(3, at(0, YEAR));

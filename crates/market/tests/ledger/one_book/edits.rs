@@ -127,6 +127,38 @@ fn one_at_full_size_is_placed_only_if_the_funds_that_were_set_aside_cover_what_w
     }
 }
 
+/// An edit at full size, whose funds come while it waits, and before a lot of its old offer is taken.
+fn paid_while_it_waits(side: Side, is_edited_again: bool) -> (Lots, Lots, Option<Reason>) {
+    let mut s = delaying((2, 2), DELAY);
+    let old = s.rest(0, quote(side, 0, 10));
+    spend_all_but(&mut s, old.group, 0);
+    let new = edit(&mut s, old, (quote(side, 0, 10), Gtc), Some(Extra::FullSize));
+    s.run_for(20);
+    s.act(1, old.group, Action::Transfer { to: account(0), amount: FUNDS / 2 });
+    s.run_for(30);
+    take(&mut s, side, 1);
+    s.run_for(30);
+    if is_edited_again {
+        edit(&mut s, new, (quote(side, 1, 9), Gtc), None);
+    }
+    let told = told(&mut s, new);
+    s.finish();
+    told
+}
+
+#[test]
+fn one_whose_funds_come_while_it_waits_is_placed() {
+    SIDES.into_iter().for_each(|side| assert_eq!(paid_while_it_waits(side, false), (0, 10, None)));
+}
+
+/// journal/bugs/edit-lacks-funds-that-have-come.md
+#[test]
+#[should_panic(expected = "its funds had come")]
+fn known_issue_an_edit_that_is_edited_again_lacks_funds_that_have_come() {
+    let lacks = |side| paid_while_it_waits(side, true).2 == Some(Reason::InsufficientFunds);
+    assert!(!SIDES.into_iter().any(lacks), "its funds had come");
+}
+
 #[test]
 fn a_chain_of_edits_that_overtake_their_answers_fills_no_more_than_its_last_size() {
     for side in SIDES {
