@@ -5,7 +5,7 @@ Each script starts real peers, and exits 1 while its bug shows. With `--control`
 They are records, and no test runs them. They import the testers' harness, `lib`, which is not in this repository. `HARBOURLINE` names the program.
 
 - Names with an 8 were found on release 0.7.0 or on format 8 as it grew. Those with a 7 are ports of earlier scripts.
-- `ops7-damaged-export-*`, `ops8-tidied-*` and `ledger9-unreadable-*` upgrade from format 7 to 8. In the harness's `ops7_upgrade.py`, that takes the default format 7, and a wait for rules 8.
+- `ops7-damaged-export-*`, the other `ops7-*` that upgrade, `ops8-tidied-*` and `ledger9-unreadable-*` upgrade from format 7 to 8. In the harness's `ops7_upgrade.py`, that takes the default format 7, and a wait for rules 8.
 - `spare-killed-after-a-pause` prints figures for [1760](../../1760-coming-back-under-load.md), and gives no verdict.
 - `record8_*.py` are a rough load and checker, and give no verdict.
 - `record9-check` and `record9_*.py` record every kind of request under faults, and judge the record by format 8's rules. [A second reader](../../1841-a-second-reading-of-the-recorded-load.md) has judged their excuses.
