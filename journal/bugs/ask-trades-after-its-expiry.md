@@ -1,8 +1,8 @@
-# An ask's trade can be dated after its expiry
+# An ask's trade could be dated after its expiry
 
-**No bug** by D14 as it now stands, which was narrowed for this. The date can still be late.
+**Fixed** in format 8, by [entry 1921](../1921-an-asks-last-moment.md). Format 7 had narrowed D14 instead, as the rest of this file tells.
 
-**Found by** a tester, on real peers. A proof now shows the pick. The trade's date is unchanged.
+**Found by** a tester, on real peers.
 
 **How it shows.** An ask is picked in time, but its certificate is dated at or after its signed expiry. That was 7 ms late in a plain run, and 407 and 449 ms with slow frames. Prices, sizes and balances are right, and the audit passes. It breaks D14, and the changelog's "none is dated after an expiry".
 
@@ -28,10 +28,10 @@ Since format 8 [a sweep fails instead](sweep-dates-a-trade-after-an-expiry.md).
 
 The last looked best. But a panel of format 6 must read the pledges of an appeal between two groups of format 7, so they keep their encoding.
 
-**What was done.** The keeper already certifies the moment of each pick, by the `Claimed` on the ask or by the ask's own Open. A proof of a limit now carries that record for each trade that is dated at or after the signed expiry, prints it as `picked`, and shows a broken promise unless it is earlier. That covers all three rows and sweeps, with no new field, refusal or wait for a watermark. Before, `prove limit` printed the expiry and the dates, and checked neither.
+**What format 7 did.** The keeper already certifies the moment of each pick, by the `Claimed` on the ask or by the ask's own Open. A proof of a limit now carries that record for each trade that is dated at or after the signed expiry, prints it as `picked`, and shows a broken promise unless it is earlier. That covers all three rows and sweeps, with no new field, refusal or wait for a watermark. Before, `prove limit` printed the expiry and the dates, and checked neither.
 
 A proof that lacks the record says so under `not shown`, and does not fail. Files that format 6 saved never have it. The client asks each member before it settles for that.
 
-**What this gives up.** D14 said that every such trade is *dated* before the expiry. For an ask it now says *picked*. A trade's `time` can still be a hop later than the expiry, so the tester's script, which compares those two, still fails. An ordinary certificate does not show the pick. Each way to move the date was worse, as the table says.
+**What that gave up.** D14 said that every such trade is *dated* before the expiry. For an ask it now says *picked*. A trade's `time` can still be a hop later than the expiry, so the tester's script, which compares those two, still fails. An ordinary certificate does not show the pick. Each way to move the date was worse, as the table says.
 
-**Tests.** In `market`, `one_book::expiry::a_proof_shows_*`: the three rows, each also with the record left out, and with the keeper's history signed anew to pick at the expiry. They replace four expected failures that asserted the date. The audit already fails a late pick (`doctored::an_offer_is_picked_after_its_expiry`). No test has a member hide the record from the client.
+**Tests.** In `market`, `one_book::expiry`: `an_ask_that_is_picked_in_time_trades_and_is_dated_at_its_last_moment` and the four after it. `a_proof_shows_*` check the proofs of format 7's trades, with a keeper that leaves its word of the expiry out.

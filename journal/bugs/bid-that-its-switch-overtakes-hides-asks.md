@@ -8,6 +8,8 @@
 
 **Fix.** Such a bid waits in the line for the sender's word, as a late sale does, and [the stop vetoes it](waiting-order-trades-after-its-switch.md). The warning goes ahead of the order. To have the bid leave those asks out was the first idea, but it would then rest across them.
 
+The judge now explains all of 24,000 fresh races, from seed 3,000,000.
+
 **Cost.** If the switch was renewed in its last hop, the bid waits for the rest of that hop.
 
 **Test.** `a_bid_that_its_switch_overtakes_hides_no_later_ask`, in `market`.

@@ -26,13 +26,12 @@ Having the arming say how many assets it knew was weighed. That changes three cl
 **An arming beside format 6.** While any group or the broker was behind, the client left the mark off, [so that older brokers can serve the account](../902-history-beside-older-brokers.md). Founders that had upgraded then took it for one that names its assets. The Rust client now puts the mark among the request's citations, as a group that cannot exist. Format 6 decodes that and passes over it, as it does a header's mark.
 Refusing to arm unmarked was weighed, but it leaves a trader with no switch at all for as long as an upgrade lasts. The test is `an_arming_that_is_signed_for_an_older_broker_covers_a_newcomer_only_if_it_was_to`. `Extra::AllAssets` now says the same thing a second way. Python runs on the same client, and has `test_an_arming_beside_format_6_says_whether_it_covers_an_asset_that_joins`.
 
+**Half of the founders are down.** The newcomer waited for them, however long. It now calls them, and fires if the switch has lapsed in all that answer, and those are more than may be over-faulted. So one of those is sound, and the arming is real. With fewer the newcomer could decide no fill either. The audit wants to see the calls repeated. Handing over each arming was weighed again, but every renewal would have to follow it. The cost is one call of each founder in 2 s, while such firings are undecided. A program that lives, is cut off from those few founders and has never heard of the newcomer loses its offers there. The tests are `a_switch_covers_a_newcomer_while_half_of_the_founders_are_cut_off` and the one before it.
+
 **What is left.**
 
 - A key with no grant in the newcomer ends nothing there. No fix exists: O7 says that a key ends only what it could cancel, and [breaking that was a bug](key-ends-offers-in-another-asset.md). The owner can grant it there at any time before the firing. Calls over all assets warn of each asset that they leave out. The expected failure is `known_issue_a_keys_switch_covers_a_newcomer_where_it_has_no_grant`.
-- While half of the founders are down, the newcomer waits for them. That is the price of not trusting half of them. They could instead hand it the switch while they are up, which is the second option above. The expected failure is `known_issue_a_switch_covers_a_newcomer_while_half_of_the_founders_are_cut_off`.
 - An arming that a client of format 6 signed, or that ran in a group of format 6. No fix exists. That client signs the same bytes whether or not it names its assets, and that group's rows keep no mark. A switch that names its assets must spare the others. The first renewal by a new client after the upgrade ends this. The expected failure is `known_issue_a_switch_that_format_6_has_armed_covers_a_newcomer`.
-
-The second has no proof that no fix exists.
 
 FIX's `cancel_on_disconnect` never had this gap: each request of orders sets its own switch.
 

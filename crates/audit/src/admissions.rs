@@ -26,8 +26,18 @@ pub(crate) fn check(
             let told = founder.evidence.told_firings.get(&(at.group, *owner));
             (*nth as usize).saturating_sub(told.map_or(0, |all| all.len()))
         };
-        let may_be_silent = (genesis.founders().count() - 1) / 2;
-        founders.clone().map(unsaid).sum::<usize>() > *nth as usize * may_be_silent
+        // Fewer will do, if the newcomer has called all the rest in vain (L9).
+        let was_called = |founder: &GroupId| {
+            groups[&at.group].evidence.called.contains(founder)
+                || groups.get(founder).filter(is_whole).is_none_or(|it| unsaid(it) == 0)
+        };
+        let all = genesis.founders().count();
+        let may_be_silent = match genesis.founders().all(|it| was_called(&it)) {
+            true => all - Panel::full(genesis).may_be_over_faulted() - 1,
+            false => 0,
+        };
+        founders.clone().map(unsaid).sum::<usize>()
+            > *nth as usize * may_be_silent.max((all - 1) / 2)
     });
     let stopped = untold.map(|(at, owner, _)| {
         fault!(StaysFillable, "{owner}'s orders are stopped without cause").at(*at)

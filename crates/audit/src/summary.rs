@@ -86,6 +86,8 @@ pub(crate) struct Evidence {
     pub heeded_firings: Vec<(RecordRef, harbourline_types::Account, u32)>,
     /// Those that this group told newcomers of, and when each firing had been armed.
     pub told_firings: BTreeMap<(GroupId, harbourline_types::Account), BTreeSet<u64>>,
+    /// The groups that this one has had to call twice.
+    pub called: BTreeSet<GroupId>,
 }
 
 /// A version of the rules, and how often a test network has upgraded to it again.

@@ -37,7 +37,7 @@ formats! {
     pub enum Word {
         Picked(FillId, Picks), Ruled(Id, Ruling), Done(u64), BestAsk(u64, Option<u64>),
         Swept { fill: FillId, party: Party, picks: Vec<(u16, Pick)>, own_offers: Vec<Id> },
-        Unswept(FillId, Reason), ShortOfSpace(bool),
+        Unswept(FillId, Reason), ShortOfSpace(bool), NextExpiry(u64), Expiry(FillId, u64),
     }
     pub struct Picks { pub market: u64, pub taker: Id, pub side: Side, pub picks: Vec<Pick> }
     #[derive(Copy)] pub struct Pick { pub maker: Id, pub price: u64, pub lots: u64 }
@@ -49,7 +49,7 @@ formats! {
         Entered(Ticket, Entry), Released(Ticket), Bound { picks: u16, fill: Result<FillId, Reason> },
         FillEnded(FillId), Unbound, Heard(u64), Down(Reason), Up, Waits { ticket: Ticket, holds: bool },
         Swept { picks: Vec<(u16, Pick)>, own_offers: Vec<Id> }, SweepEnded { ticket: Ticket, has_settled: bool },
-        Uncrosses, Barred(Ticket), Vetoed(Ticket, Reason),
+        Uncrosses, Barred(Ticket), Vetoed(Ticket, Reason), Time(u64),
     }
     #[derive(Copy, PartialOrd, Ord)] pub struct Ticket { pub side: Side, pub number: u64 }
 }

@@ -326,6 +326,8 @@ fn book_records() -> Vec<Record> {
         Reply::Swept(swept.into()),
         Reply::Unswept(fill, Reason::Contended),
         Reply::ShortOfSpace(true),
+        Reply::NextExpiry(TIME),
+        Reply::Expiry(fill, TIME),
     ]);
     let sweep = book::Sweeping {
         fill,
@@ -356,6 +358,7 @@ fn book_records() -> Vec<Record> {
         Move::SweepEnded { ticket, has_settled: true },
         Move::Barred(ticket),
         Move::Vetoed(ticket, Reason::MarketHalted),
+        Move::Time(TIME),
     ];
     let replies = book::Replies { replies: replies.collect(), question: Some(5), time: TIME };
     let sent =

@@ -37,6 +37,7 @@ impl Exchange {
             self.members.next_timer(),
             self.accounts.next_timer(),
             self.next_warning(),
+            self.purges.roll_call.until,
             self.next_expiry(),
         ];
         due.into_iter().flatten().min().filter(|_| !self.upgrade.has_ended())
@@ -217,6 +218,7 @@ impl Exchange {
         self.end_idle_sweeps(out);
         self.fire_timers(out);
         self.dismiss_lapsed_reductions(self.cx.now, crate::bounds::CLOSES_PER_COMMIT, out);
+        self.call_founders(out);
         self.fire_switches(out);
         self.continue_stops(out);
         self.clear_delisted(out);

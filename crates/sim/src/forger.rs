@@ -156,6 +156,7 @@ fn twist_reply(reply: &mut Reply, rng: &mut Rng) {
         Reply::BestAsk(_, price) => *price = Some(rng.random_range(0..200)),
         Reply::Unswept(_, reason) => *reason = Reason::Contended,
         Reply::ShortOfSpace(is_short) => *is_short = !*is_short,
+        Reply::NextExpiry(time) | Reply::Expiry(_, time) => *time /= 2,
     }
 }
 

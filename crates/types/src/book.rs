@@ -365,6 +365,10 @@ pub enum Reply {
     Unswept(FillId, Reason),
     /// Whether the keeper is short of disk space, and so wants no bid that takes nothing (D24).
     ShortOfSpace(bool),
+    /// No ask that the keeper picks from here on expires before this. The sender's watermark waits there (D14).
+    NextExpiry(Millis),
+    /// The first expiry among the asks of the fill whose picks come next. Its trades are dated before that.
+    Expiry(FillId, Millis),
 }
 
 /// What a keeper says to one sender at the end of a commit.
@@ -379,10 +383,13 @@ pub struct Replies {
 }
 
 impl Replies {
-    /// Whether any order waits for it. None does for a price.
+    /// Whether any order waits for it. None does for a price or an expiry.
     pub fn is_awaited(&self) -> bool {
         self.question.is_some()
-            || self.replies.iter().any(|reply| !matches!(reply, Reply::BestAsk(..)))
+            || self
+                .replies
+                .iter()
+                .any(|reply| !matches!(reply, Reply::BestAsk(..) | Reply::NextExpiry(_)))
     }
 }
 
@@ -444,6 +451,8 @@ pub enum Move {
     Barred(Ticket),
     /// This order, which is released next, places nothing, for this reason (D12).
     Vetoed(Ticket, Reason),
+    /// The sender's clock is ahead, and has reached this time. Orders expire by that too (D14).
+    Time(Millis),
 }
 
 /// A new order that would have to wait behind this many orders and sweeps is refused (D24).

@@ -54,6 +54,9 @@ pub trait Rules: Send {
     fn veto(&mut self, ticket: Ticket, _: Reason) -> Check {
         Err(fault!(Priority, "{ticket:?} is vetoed, which these rules do not allow"))
     }
+    fn hear_time(&mut self, _: Millis) -> Check {
+        Err(fault!(StaysFillable, "these rules go by the keeper's clock alone"))
+    }
     fn release(&mut self, ticket: Ticket) -> Check;
     fn uncross(&mut self) -> Check;
     /// Makes the next `count` picks, which must have one taker.

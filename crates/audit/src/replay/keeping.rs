@@ -2,6 +2,7 @@
 //! that the commit has granted, picked, ruled or closed is held against those (D23).
 
 use super::Replay;
+use super::orders::MOST_SKEW_MS;
 use super::rule::{Has, Rule};
 use crate::book::{Book, Bound, Untold, Wait};
 use crate::sides::{Shortfall, Trace};
@@ -250,6 +251,11 @@ impl Replay {
             Move::Barred(ticket) => book.rules.bar(ticket)?,
             Move::Vetoed(ticket, reason) => book.rules.veto(ticket, reason)?,
             Move::Up => book.rules.set_down(None),
+            Move::Time(time) => {
+                let is_near = time <= self.time.saturating_add(MOST_SKEW_MS);
+                require!(is_near, StaysFillable, "no clock that it heeds has reached {time}");
+                book.rules.hear_time(time)?
+            }
             Move::Waits { ticket, holds } => book.rules.note_wait(ticket, holds)?,
             Move::Swept { picks, own_offers } => {
                 self.evidence.passed.extend(&own_offers);
@@ -415,7 +421,9 @@ impl Replay {
                 | Reply::BestAsk(..)
                 | Reply::Swept(_)
                 | Reply::Unswept(..)
-                | Reply::ShortOfSpace(_) => {}
+                | Reply::ShortOfSpace(_)
+                | Reply::NextExpiry(_)
+                | Reply::Expiry(..) => {}
             }
         }
         if let Some(question) = question {

@@ -120,11 +120,11 @@ impl Replay {
         if let Some(order) = order.filter(|it| !it.is_sweep && self.rules.has(Rule::OneBook)) {
             self.stops.note_trade(order, id);
         }
-        let is_late = |order: &Order| {
-            side == Side::Buy && trade.time.is_some_and(|time| time >= order.expires_at)
-        };
-        let has_expired = fill.is_picked && order.is_some_and(|it| it.may_rest() && is_late(it));
+        let late = order.filter(|it| fill.is_picked && trade.time >= Some(it.expires_at));
+        let has_expired = side == Side::Buy && late.is_some_and(Order::may_rest);
         require!(!has_expired, CancelIsFinal, "{order_id} trades after its expiry");
+        // The other group may have dated an ask's trade.
+        let is_misdated = side == Side::Sell && late.is_some() && self.rules.has(Rule::OneLine);
         let was_held = lots > 0 && fill.use_up(order_id, index, lots);
         require!(was_held, NoOverfill, "fill {id} takes more of {order_id} than it held");
         if order.is_some_and(|order| !order.parts[index].named.is_empty()) {
@@ -151,6 +151,9 @@ impl Replay {
             }
             Ok((cost, order.fee.as_ref().map(|fee| (fee.to, order.fee_on(cost))), limit))
         })?;
+        if is_misdated {
+            self.irregular(fault!(CancelIsFinal, "{order_id} trades after its expiry"));
+        }
         if trade.maker().order == order_id && price != limit {
             self.irregular(fault!(LimitPrice, "the maker {order_id} does not get its own price"));
         }

@@ -9,7 +9,7 @@ use crate::{
     Map,
     violation::{Check, require},
 };
-use harbourline_types::{Account, MAX_CANCEL_DELAY_MS, MarketId, Millis};
+use harbourline_types::{Account, GroupId, MAX_CANCEL_DELAY_MS, MarketId, Millis};
 
 /// A ledger fires this many switches at the start of a commit before it leaves any for later.
 const FIRED_FIRST: u32 = 1_024;
@@ -43,6 +43,8 @@ pub(super) struct Switches {
     all: Map<Account, Switch>,
     /// The firings so far in this commit. A record that history has dropped may have been one.
     pub firings: u32,
+    /// The number of the last empty message to each group.
+    calls: Map<GroupId, u64>,
 }
 
 impl Replay {
@@ -73,6 +75,12 @@ impl Replay {
     }
 
     pub(super) fn note_told_firing(&mut self, envelope: &harbourline_types::Envelope) -> Check {
+        if envelope.sequence > 0
+            && envelope.message == harbourline_types::Message::Ack
+            && self.switches.calls.insert(envelope.to, envelope.sequence) >= Some(envelope.sequence)
+        {
+            self.evidence.called.insert(envelope.to);
+        }
         let harbourline_types::Message::Fired(fired) = &envelope.message else { return Ok(()) };
         let owner = fired.owner;
         let told = self.evidence.told_firings.entry((envelope.to, owner)).or_default();

@@ -156,11 +156,15 @@ impl Line {
         [at_once, self.stale_at, self.early.next_timer()].into_iter().flatten().min()
     }
 
-    /// The ends that have waited for this join the line behind all that has arrived.
-    pub fn pass(&mut self, passed: Wait) {
-        if self.stale_at.take_if(|time| *time <= passed.until).is_some() {
+    pub fn pass_time(&mut self, now: Millis) {
+        if self.stale_at.take_if(|time| *time <= now).is_some() {
             self.note_change();
         }
+    }
+
+    /// The ends that have waited for this join the line behind all that has arrived.
+    pub fn pass(&mut self, passed: Wait) {
+        self.pass_time(passed.until);
         if self.rising.is_some() || self.arrivals.is_empty() {
             self.early.pass(passed);
         }

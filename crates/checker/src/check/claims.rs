@@ -33,8 +33,7 @@ pub fn in_order(view: &View, tally: &mut Tally) {
             before = Some(found.at);
         }
         for paid in &act.trades {
-            let is_in_time =
-                paid.trade.offer.order != *offer || paid.trade.offer_is_taker.time() < Some(expiry);
+            let is_in_time = paid.trade.offer_is_taker.time() < Some(expiry);
             require!(tally, is_in_time, "{offer:?} expired at {expiry}, and has {:?}", paid.trade);
         }
         for paid in act.trades.iter().filter(|paid| paid.trade.offer.order == *offer) {

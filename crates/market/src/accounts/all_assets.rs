@@ -3,7 +3,7 @@
 use crate::accounts::settings::{ForAllAssets, Lapse};
 use crate::accounts::{AccountNo, Accounts};
 use crate::context::Context;
-use harbourline_types::{Account, Fired, GroupId, Millis, PublicKey};
+use harbourline_types::{Account, Fired, GroupId, Millis, Panel, PublicKey};
 
 impl ForAllAssets {
     /// What newcomers are told of it, if it has fired.
@@ -61,11 +61,18 @@ impl Accounts {
         lapses.push(Lapse { founder, from: fired.fired_at, until: None });
         let half = cx.genesis.founders().count() / 2;
         let lapsed_at = |time| lapses.iter().filter(|it| it.includes(time)).count();
-        let is_enough = lapses.len() > half && lapses.iter().any(|it| lapsed_at(it.from) > half);
-        if is_enough {
-            (settings.fired_in, settings.heeded_at) = (Vec::new(), cx.now);
-        }
-        is_enough
+        lapses.len() > half && lapses.iter().any(|it| lapsed_at(it.from) > half)
+    }
+
+    /// The founders in which the switch has not lapsed, if so many say that it has that one of those is sound.
+    pub fn silent_founders(&self, cx: &Context, account: AccountNo) -> Option<Vec<GroupId>> {
+        let settings =
+            self.settings(account).filter(|it| !it.has_set_switch() && it.switch.is_none())?;
+        let has_lapsed = |founder: &GroupId| {
+            settings.fired_in.iter().any(|it| it.founder == *founder && it.until.is_none())
+        };
+        let (told, rest): (Vec<_>, _) = cx.genesis.founders().partition(has_lapsed);
+        (told.len() > Panel::full(&cx.genesis).may_be_over_faulted()).then_some(rest)
     }
 
     /// It is kept, since another founder's word of the same time may yet come.
@@ -81,6 +88,7 @@ impl Accounts {
     pub fn arm_for_founders(&mut self, account: AccountNo, due: Millis) {
         let settings = self.settings_mut(account);
         (settings.switch, settings.switch_set_at) = (Some(due), due);
+        (settings.fired_in, settings.heeded_at) = (Vec::new(), due);
         self.switches.insert((due, account));
     }
 }

@@ -65,6 +65,9 @@ impl Exchange {
             Entry::Sweep(it) if self.keeper.is_gathering && it.fill.home != sender => Some(it.side),
             _ => None,
         };
+        if let Some(expiry) = entry.placing().and_then(|ask| ask.expires_at) {
+            self.keeper.partner(sender).expiries.note_ask(expiry, self.cx.now);
+        }
         let (partner, queued) = (self.keeper.with_turn(sender), Queued::Entry(ticket, entry));
         match far_side {
             Some(side) => partner.push_ahead_of_ends(queued, side),
@@ -154,8 +157,14 @@ impl Exchange {
         }
     }
 
-    /// Tells `book` if its market has gone down or come up, and says whether it had to.
+    /// Comes before each call of `book`. Tells it of a sender's clock that is ahead, and if its market has gone down or
+    /// come up. Says whether it had to do the latter.
     pub(super) fn update_down(&mut self, book: BookId) -> bool {
+        let (latest, kept) =
+            (self.cx.clocks.after(book.sender, self.cx.now), self.keeper.kept(book));
+        if self.cx.now < latest && kept.book.hear_time(latest) {
+            kept.moves.push(Move::Time(latest));
+        }
         let partner = self.keeper.partner(book.sender);
         let why_down = partner.why_down(&self.cx, book.sender, &self.sender.unsent);
         let why_down = why_down.or(partner.kept(book.market).why_failing());

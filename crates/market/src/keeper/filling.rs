@@ -272,6 +272,7 @@ impl Exchange {
             escrowed_at: date.unwrap_or(escrow.escrowed_at),
             post_only: escrow.tif == TimeInForce::PostOnly,
         };
+        let expiry = escrows.iter().filter_map(|ask| ask.expires_at).min();
         let has_asks = matches!(escrows[0].tif, TimeInForce::Gtc | TimeInForce::PostOnly);
         let open = Arc::new(Open::new(kind, escrows.into_iter().map(leg).collect()));
         let fill = self.cx.engine.open(open.clone(), out)?;
@@ -280,7 +281,9 @@ impl Exchange {
             None => self.cx.engine.note_no_picks(fill),
         }
         self.reserve_all((fill, &open), picks, out);
-        self.keeper.partner(book.sender).reply(Reply::Picked(fill, picks.clone()));
+        let replies = &mut self.keeper.partner(book.sender).replies;
+        replies.extend(expiry.map(|time| Reply::Expiry(fill, time)));
+        replies.push(Reply::Picked(fill, picks.clone()));
         Ok(fill)
     }
 

@@ -4,6 +4,7 @@
 //! A book is called only when all that it has done so far has been acted on. So its calls have one
 //! order, which the commit's [`harbourline_types::book::Ran`] states (D23).
 
+mod expiries;
 mod feeding;
 mod filling;
 mod following;

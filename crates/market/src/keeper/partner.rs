@@ -1,5 +1,6 @@
 //! All that a keeper has for one sender: their books, and the one queue that feeds those (D24).
 
+use super::expiries::Expiries;
 use super::following::LastFills;
 use super::questions::Questions;
 use super::saving::{with_no_orders, without_orders};
@@ -17,6 +18,7 @@ const MOST_FAILED: usize = 1024;
 pub struct Partner {
     pub books: BTreeMap<MarketId, Kept>,
     pub questions: Questions,
+    pub expiries: Expiries,
     /// Whether the sender was last told that this group is short of disk space.
     pub told_short: bool,
     /// The number of the sender's last entry.

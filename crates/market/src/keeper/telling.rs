@@ -46,6 +46,9 @@ impl Partner {
                 self.replies.push(Reply::ShortOfSpace(is_short));
             }
         }
+        let resting = self.books.values().filter_map(|kept| kept.book.first_expiry()).min();
+        let expiry = self.expiries.news(resting, cx.clocks.after(to, cx.now), is_in_reach);
+        self.replies.extend(expiry.map(Reply::NextExpiry));
         let mut parts = in_parts(std::mem::take(&mut self.replies));
         let blank = Replies { time: cx.now, ..Replies::default() };
         let last = Replies { replies: parts.pop().unwrap_or_default(), question, ..blank };
@@ -54,7 +57,8 @@ impl Partner {
             cx.engine.send_replies(to, replies, out);
         }
         let books = self.books.values().filter_map(|kept| kept.book.next_timer());
-        books.chain(self.questions.next_timer(can_trade)).min()
+        let expiry = self.expiries.next_timer().filter(|_| is_in_reach);
+        books.chain(self.questions.next_timer(can_trade)).chain(expiry).min()
     }
 }
 

@@ -109,14 +109,14 @@ impl Exchange {
         });
     }
 
-    fn watermark(&self, market: Option<MarketId>) -> Reading {
-        let before = self.earliest_date(market);
+    fn watermark(&mut self, market: Option<MarketId>) -> Reading {
+        let before = self.promise_dates(market);
         Reading::Watermark(Watermark { before, leads: self.feeds.leads.of(market) })
     }
 
     /// Leaves one in history now and then, so that an export needs few whole commits however late it
     /// is made (A11).
-    pub(crate) fn keep_watermark(&self, out: &mut Output) {
+    pub(crate) fn keep_watermark(&mut self, out: &mut Output) {
         if out.height().is_multiple_of(WATERMARK_EVERY) && !out.records().is_empty() {
             let id = ActionId { admit_by: 0, group: self.cx.group, tag: Tag([0; 16]) };
             let (query, reading) = (Query::Watermark(None).into(), self.watermark(None));

@@ -25,12 +25,14 @@ impl Exchange {
 
     /// Queues an entry for its keeper, opens its claim if it should have one, and gives its number.
     pub(crate) fn send_entry(&mut self, mut entry: Entry, out: &mut Output) -> u64 {
-        if let Some(new) = entry.placing() {
-            self.warn_ahead_of(new.party.owner, new.limit.market, out);
-        }
+        let may_claim = entry
+            .placing()
+            .is_some_and(|new| self.warn_ahead_of(new.party.owner, new.limit.market, out));
         let since = self.cx.engine.running_time(self.cx.now);
         let awaited = Awaited { since, market: entry.market(), effect: Effect::of(&entry) };
-        if let Entry::Place { order, claim } = &mut entry {
+        if let Entry::Place { order, claim } = &mut entry
+            && may_claim
+        {
             *claim = self.open_claim(order, out);
         }
         let link = self.sender.link(self.cx.half(awaited.market).1);

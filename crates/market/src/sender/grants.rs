@@ -26,12 +26,13 @@ impl Exchange {
             return self.note_failed_picks(keeper);
         };
         let allowed = self.allowed_trades(keeper, &open, (picks, picked_at));
-        if allowed.as_ref().map_or(0, Vec::len) < picks.picks.len() {
+        let allowed = allowed.and_then(|trades| Ok((trades, self.last_date(fill)?)));
+        if allowed.as_ref().map_or(0, |(trades, _)| trades.len()) < picks.picks.len() {
             self.note_failed_picks(keeper);
             self.disown_gone(keeper, picks);
         }
-        let trades = match allowed {
-            Ok(trades) => trades,
+        let (trades, last_date) = match allowed {
+            Ok(allowed) => allowed,
             Err(reason) => return self.cx.engine.refuse(fill, reason, out),
         };
         if picks.side == Side::Buy {
@@ -42,7 +43,7 @@ impl Exchange {
                 self.reserve_order((fill, &open), maker, trade.lots, out);
             }
         }
-        self.grant_picks(fill, trades, out);
+        self.grant_picks((fill, last_date), trades, out);
     }
 
     /// A bid that has closed here must not stay in its book, or every sale would meet it. Its end is mostly on its way

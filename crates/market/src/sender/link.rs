@@ -1,5 +1,6 @@
 //! What a sender has told one keeper, and what it still waits to hear (D2).
 
+use super::dating::Dates;
 use crate::tables::Key;
 use harbourline_types::book::{Entries, Entry};
 use harbourline_types::{MarketId, Millis, TimeInForce};
@@ -84,6 +85,7 @@ pub struct Link {
     /// The offers that are to be answered as saved, each from that time on (D18).
     pub saving: VecDeque<(Millis, Key)>,
     outage: Outage,
+    pub dates: Dates,
 }
 
 /// Whether any bid has been saved since the last answer, and whether the keeper has been told (D18).

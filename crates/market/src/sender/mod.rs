@@ -96,6 +96,10 @@ impl Exchange {
                 Reply::BestAsk(market, _) if !self.is_kept_by(market, keeper) => {}
                 Reply::BestAsk(market, Some(ask)) => _ = self.sender.best_asks.insert(market, ask),
                 Reply::BestAsk(market, None) => _ = self.sender.best_asks.remove(&market),
+                Reply::NextExpiry(time) => self.sender.link(keeper).dates.next_expiry = Some(time),
+                Reply::Expiry(fill, time) => {
+                    self.sender.link(keeper).dates.expiry_of = Some((fill, time))
+                }
                 Reply::ShortOfSpace(true) => _ = self.sender.short_of_space.insert(keeper),
                 Reply::ShortOfSpace(false) => _ = self.sender.short_of_space.remove(&keeper),
             }

@@ -44,9 +44,9 @@ impl Exchange {
         })
     }
 
-    /// How long ahead a keeper is warned. It is the longest hop that a fence allows for.
+    /// How long ahead a keeper is warned. No claim lasts longer, and its sender could not refuse that one's picks.
     fn lead_of_warnings(&self) -> Millis {
-        self.cx.genesis.timings.longest_fence_ms() / 2
+        self.cx.genesis.timings.longest_hold_ms()
     }
 
     pub(crate) fn next_warning(&self) -> Option<Millis> {
@@ -54,17 +54,26 @@ impl Exchange {
         self.accounts.first_switch_after(self.cx.now + lead).map(|due| due - lead)
     }
 
-    /// Comes before an order of `owner` is sent, which its book could otherwise run before it has any warning.
-    pub(crate) fn warn_ahead_of(&mut self, owner: Account, market: MarketId, out: &mut Output) {
+    /// Comes before an order of `owner` is sent, which its book could otherwise run before it has any warning. Says
+    /// whether the book then knows of all that it must.
+    pub(crate) fn warn_ahead_of(
+        &mut self,
+        owner: Account,
+        market: MarketId,
+        out: &mut Output,
+    ) -> bool {
         let soon = self.cx.now + self.lead_of_warnings();
         let timings = self.accounts.switches_of(&owner, soon);
         let due = timings.filter_map(|it| it.due_in(&self.cx, market)).min();
-        if let Some((due, account)) = due.and_then(|due| Some((due, self.accounts.find(&owner)?)))
-            && self.purges.warned.len() < MOST_WARNINGS
-            && self.purges.warned.insert((account, market), due) != Some(due)
-        {
+        let Some((due, account)) = due.and_then(|due| Some((due, self.accounts.find(&owner)?)))
+        else {
+            return true;
+        };
+        let has_room = self.purges.warned.len() < MOST_WARNINGS;
+        if has_room && self.purges.warned.insert((account, market), due) != Some(due) {
             self.submit(Entry::Warning { market, owner, due: Some(due) }, out);
         }
+        has_room
     }
 
     /// Tells the keepers that are in reach what has changed. It comes behind the stops of the switches that have fired.

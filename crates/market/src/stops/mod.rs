@@ -5,6 +5,7 @@ mod allowance;
 mod beginning;
 mod closing;
 mod due;
+mod founders;
 mod purge;
 mod session_switches;
 mod switches;
@@ -36,6 +37,7 @@ pub struct Purges {
     count: usize,
     trades: Trades,
     warned: due::Warned,
+    pub roll_call: founders::RollCall,
     /// The sweeps, which have been stopped since the last look at them.
     stopped_sweeps: BTreeSet<ActionId>,
     /// The first owner for which the last commit had no room.

@@ -9,9 +9,7 @@ use crate::actions::Verdict;
 use crate::bounds::{CLOSES_PER_COMMIT, LEAST_STOPS};
 use crate::exchange::Exchange;
 use crate::stops::Purge;
-use harbourline_types::{
-    Account, Action, Fired, GroupId, Height, Millis, Output, Party, Reason, Request,
-};
+use harbourline_types::{Account, Action, Millis, Output, Party, Reason, Request};
 
 impl Exchange {
     pub(crate) fn set_switch(
@@ -122,34 +120,5 @@ impl Exchange {
         self.enter_stop(account, purge, out);
         let fired = self.accounts.begin_lapse(account, self.cx.now);
         self.tell_newcomers(fired, out);
-    }
-
-    fn tell_newcomers(&mut self, word: Option<Fired>, out: &mut Output) {
-        let Some(fired) = word else { return };
-        // Nothing shows which of them the arming's signer knew of, or reached.
-        for newcomer in &self.cx.listings.admissions.joined {
-            self.cx.engine.send_fired(newcomer.group, fired, out);
-        }
-    }
-
-    /// Once it has lapsed in over half of the founders, the switch fires here as one of no time would (L9).
-    pub(crate) fn hear_of_firing(&mut self, from: GroupId, fired: Fired, out: &mut Output) {
-        let (Fired { owner, signer, set_again_at, .. }, cx) = (fired, &self.cx);
-        let Some(account) = self.accounts.find(&owner) else { return };
-        if let Some(time) = set_again_at {
-            return self.accounts.end_lapse(account, from, time);
-        }
-        let stop = Action::CancelAll { market: None };
-        let counts = cx.genesis.is_founder(from)
-            && !cx.genesis.is_founder(cx.group)
-            && self.accounts.has_funds(&owner)
-            && self.accounts.authorise_key(cx, (&owner, signer), Height::MAX, &stop).is_ok();
-        if !counts || !self.accounts.count_firing(cx, account, (from, fired)) {
-            return;
-        }
-        self.accounts.arm_for_founders(account, self.cx.now);
-        if self.accounts.is_overdue(&self.cx, account) {
-            self.fire(account, out);
-        }
     }
 }

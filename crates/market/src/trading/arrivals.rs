@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub struct Arrival {
     /// The offer of a take.
     pub named: Option<ActionId>,
-    /// The expiry of an order that never rests, which only its book heeds (D14).
+    /// The expiry of an order that never rests, which never closes it here (D14).
     pub expires_at: Option<Millis>,
     /// Whether it has taken all that it will on arrival.
     pub is_ruled: bool,

@@ -88,7 +88,9 @@ impl Exchange {
             limit: offer.limit(offer.unreserved()),
             tif: offer.flags.tif(),
             escrowed_at: offer.escrowed_at,
-            expires_at: Some(offer.expires_at).filter(|time| *time != NEVER),
+            expires_at: taking
+                .map_or(Some(offer.expires_at), |it| it.expires_at)
+                .filter(|time| *time != NEVER),
             named: taking.and_then(|arrival| arrival.named),
         })
     }

@@ -47,7 +47,7 @@ impl Exchange {
         }
         self.cx.check_open(limit.market)?;
         self.check_fee_payee(fee.as_ref())?;
-        self.check_expiry(order)?;
+        self.check_expiry(order, self.least_life(limit))?;
         self.check_keepers_space(limit, order.tif)?;
         if named.is_some_and(|offer| offer.group != self.cx.half(limit.market).1) {
             return Err(Reason::WrongOffer);
@@ -68,8 +68,15 @@ impl Exchange {
         Ok(())
     }
 
-    pub(super) fn check_expiry(&self, order: &Order) -> Verdict {
-        let has_expired = order.expires_at.is_some_and(|time| time <= self.cx.now);
+    /// A sender must hear of an ask's expiry before that comes, or it could not date a trade in time (D14).
+    fn least_life(&self, limit: &Limit) -> Millis {
+        let (side, other) = self.cx.half(limit.market);
+        let trip = self.cx.engine.round_trip_to(other).filter(|_| side == Side::Sell);
+        trip.unwrap_or(0).min(self.cx.genesis.timings.longest_fence_ms())
+    }
+
+    pub(super) fn check_expiry(&self, order: &Order, least_life: Millis) -> Verdict {
+        let has_expired = order.expires_at.is_some_and(|time| time <= self.cx.now + least_life);
         if has_expired { Err(Reason::Expired) } else { Ok(()) }
     }
 

@@ -216,7 +216,7 @@ impl Exchange {
             Signing { serial: manner.serial, seen: manner.seen },
         )?;
         self.check_uncut(party, &action, out)?;
-        self.check_expiry(order)?;
+        self.check_expiry(order, 0)?;
         self.cx.check_open(order.limit.market)?;
         self.accounts.authorise_key(
             &self.cx,

@@ -530,10 +530,14 @@ fn known_issue_a_keys_switch_covers_a_newcomer_where_it_has_no_grant() {
     assert!(is_covered(arm, |_| {}), "the offer stays");
 }
 
-/// journal/bugs/watchdogs-switch-misses-joined-asset.md
 #[test]
-#[should_panic(expected = "the offer stays")]
-fn known_issue_a_switch_covers_a_newcomer_while_half_of_the_founders_are_cut_off() {
+fn one_founders_word_fires_no_switch_though_all_the_others_are_cut_off() {
+    let cut = |s: &mut Script| s.cut.extend([1, 2, 3].map(GroupId));
+    assert!(!is_covered(|s| s.arm_in(&ALL, 0, true), cut));
+}
+
+#[test]
+fn a_switch_covers_a_newcomer_while_half_of_the_founders_are_cut_off() {
     let cut = |s: &mut Script| s.cut.extend([2, 3].map(GroupId));
     assert!(is_covered(|s| s.arm_in(&ALL, 0, true), cut), "the offer stays");
 }

@@ -456,18 +456,19 @@ fn a_reduction_between_two_edits_that_lose_their_turns_runs_between_them() {
 
 #[test]
 fn a_bid_that_is_reduced_below_two_fills_that_fail_in_a_cut_stays_true_in_its_book() {
-    let mut s = Script::new(5, 3);
+    let mut s = Script::delaying((5, 3), 500);
     s.conditions.repeats = 0.0;
     let bid = s.rest(0, buy(100, 10));
     // The keeper does the reduction behind two sales, and hears neither grant.
     s.act(0, QUOTE, Action::Reduce { order: bid, market: MarketId(0), lots: 3 });
-    s.run_for(1);
+    s.run_for(20);
+    s.deaf.insert(BASE);
     for _ in 0..2 {
         s.place(1, sell(100, 4), Ioc);
-        s.run_for(1);
+        s.run_for(300);
     }
-    s.run_for(7);
     s.apart.insert((BASE, QUOTE));
+    s.deaf.clear();
     s.run_for(12_000);
     s.apart.clear();
     s.run_for(3_000);

@@ -103,16 +103,13 @@ impl Seals {
     }
 
     /// Seals a request with an action that can only take. While the locks are unknown it is kept
-    /// instead, or a member could have it sent plain by withholding them. It also seals what its group
-    /// may be too old to decode, so that this alone is dropped there.
+    /// instead, or a member could have it sent plain by withholding them.
     pub fn seal(&mut self, outgoing: &Outgoing) -> Option<Input> {
         let Input::Request { request: signed, broker } = &outgoing.0 else {
             return Some(outgoing.0.clone());
         };
         let broker = *broker;
-        let is_too_new = self.wants(signed.request.group, Rules::NEWEST)
-            && signed.request.first_rules() == Rules::NEWEST;
-        if !is_too_new && signed.request.class() != Class::Taker {
+        if signed.request.class() != Class::Taker {
             return Some(outgoing.0.clone());
         }
         let group = signed.request.group;
@@ -122,7 +119,7 @@ impl Seals {
         {
             let sealed =
                 sealer.seal(signed).map(|seal| Input::Sealed { seal: seal.into(), broker });
-            return sealed.or_else(|| (!is_too_new).then(|| outgoing.0.clone()));
+            return sealed.or_else(|| Some(outgoing.0.clone()));
         }
         let kept = self.kept.entry(group).or_default();
         if kept.is_empty() {

@@ -16,6 +16,8 @@ pub struct Matching {
     /// Why nothing is picked.
     pub down: Option<Reason>,
     pub now: Millis,
+    /// The later of that and the sender's time, by which orders expire.
+    latest: Millis,
     /// When the book last ran an entry while it was up. No ask that rests later counts as earlier (D16).
     pub ran_at: Millis,
     /// The same for bids.
@@ -78,7 +80,12 @@ impl Matching {
         if std::mem::replace(&mut self.now, now) != now {
             self.foks.clear();
         }
-        while let Some(id) = self.offers.first_expired(now) {
+        self.expire_by(now);
+    }
+
+    pub fn expire_by(&mut self, time: Millis) {
+        self.latest = time.max(self.latest);
+        while let Some(id) = self.offers.first_expired(time) {
             self.end(&id, Ending::Closed(CloseCause::Expired));
         }
         self.go_on();
@@ -89,7 +96,7 @@ impl Matching {
     }
 
     pub fn has_expired(&self, order: &Offer) -> bool {
-        order.expires_by(self.now)
+        order.expires_by(self.latest)
     }
 
     /// Why an order can do nothing at all.

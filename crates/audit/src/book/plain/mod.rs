@@ -127,6 +127,11 @@ impl Rules for Book {
         self.line.veto(ticket, reason, self.matching.down)
     }
 
+    fn hear_time(&mut self, time: Millis) -> Check {
+        self.matching.expire_by(time);
+        Ok(())
+    }
+
     fn release(&mut self, ticket: Ticket) -> Check {
         if self.matching.down.is_none() {
             self.matching.ran_at = self.matching.now;

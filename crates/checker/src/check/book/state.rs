@@ -82,6 +82,8 @@ pub struct Book<'a> {
     offers: BTreeMap<Priority, Offer<'a>>,
     places: HashMap<Id, Priority>,
     expiries: BTreeSet<(u64, Id)>,
+    /// The later of the two groups' times.
+    latest: u64,
     pub waiters: BTreeMap<Ticket, Waiter<'a>>,
     pub ties: BTreeMap<Ticket, Tie<'a>>,
     fills: HashMap<FillId, (Id, &'a [Pick])>,
@@ -161,6 +163,7 @@ impl<'a> Book<'a> {
             offers,
             places,
             expiries,
+            latest: 0,
             waiters,
             ties,
             fills,
@@ -255,7 +258,12 @@ impl<'a> Book<'a> {
     /// Takes a commit's time, at which offers expire (D14).
     pub(super) fn begin(&mut self, commit: &Certified) {
         (self.now.at, self.now.time) = (commit.at, commit.time);
-        while let Some((_, id)) = self.expiries.first().copied().filter(|it| it.0 <= commit.time) {
+        self.expire_by(commit.time);
+    }
+
+    fn expire_by(&mut self, time: u64) {
+        self.latest = time.max(self.latest);
+        while let Some((_, id)) = self.expiries.first().copied().filter(|it| it.0 <= time) {
             self.expiries.pop_first();
             self.remove(id);
         }
@@ -361,7 +369,7 @@ impl<'a> Book<'a> {
     }
 
     pub fn has_expired(&self, order: &Placing) -> bool {
-        order.expires_at.is_some_and(|time| time <= self.now.time)
+        order.expires_at.is_some_and(|time| time <= self.latest)
     }
 
     pub fn is_tied(&self, offer: &Offer) -> bool {
@@ -514,6 +522,7 @@ impl<'a> Book<'a> {
                 let edit = self.waiters.get(&ticket).and_then(|it| it.entry.placing());
                 self.vetoed = edit.map(|it| it.party.order);
             }
+            Move::Time(time) => self.expire_by(time),
             Move::Heard(question) => {
                 (self.heard, self.is_sender_alone) = (question.max(self.heard), question == 0)
             }

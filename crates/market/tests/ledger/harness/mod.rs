@@ -94,6 +94,8 @@ pub struct Net {
     pub apart: BTreeSet<(GroupId, GroupId)>,
     /// Groups that make no commit. What is sent to them waits.
     pub paused: BTreeSet<GroupId>,
+    /// Changes each record before it is signed.
+    pub tamper: fn(&mut Record),
     pub rng: ChaCha8Rng,
     /// The first answer to each action, with its time.
     pub answers: HashMap<ActionId, (Millis, Record)>,
@@ -143,6 +145,7 @@ impl Net {
             deaf: BTreeSet::new(),
             apart: BTreeSet::new(),
             paused: BTreeSet::new(),
+            tamper: |_| (),
             rng: ChaCha8Rng::seed_from_u64(seed),
             answers: HashMap::default(),
 
@@ -235,7 +238,8 @@ impl Net {
     fn commit(&mut self, id: GroupId) {
         let restore = self.rng.random_bool(self.conditions.restores);
         let group = &mut self.groups[id.index()];
-        let records = group.apply(self.now + group.ahead);
+        let mut records = group.apply(self.now + group.ahead);
+        records.iter_mut().for_each(self.tamper);
         if restore {
             group.renew_twin();
         }

@@ -87,7 +87,7 @@ fn find<T>(s: &Script, group: GroupId, pick: impl FnMut(&Record) -> Option<T>) -
 }
 
 /// Has each of two offers be placed where the other was, so that whoever took the first took the second.
-fn swap(s: &mut Script, offers: [ActionId; 2]) {
+pub fn swap(s: &mut Script, offers: [ActionId; 2]) {
     let other = |id: ActionId| offers.iter().position(|offer| *offer == id).map(|at| 1 - at);
     let requests = offers.map(|id| {
         find(s, id.group, |record| record.request().filter(|it| it.request.id_at(0) == id).cloned())

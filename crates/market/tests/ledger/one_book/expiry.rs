@@ -81,25 +81,124 @@ fn a_cancel_and_an_expiry_that_cross_close_an_offer_once() {
     }
 }
 
-/// An ask with its expiry, after each way in which the bid's group or its clock dates a trade past that.
-fn late_asks() -> [(Script, ActionId, Millis); 3] {
-    let meet = |life, before: fn(&mut Script), after: fn(&mut Script)| {
-        let mut s = Script::new(2, 3);
-        before(&mut s);
+/// Asks the sender for its watermarks at each moment, and holds them against what it settles.
+fn poll_to_the_end(s: &mut Script) {
+    for turn in 0..200 {
+        s.ask(QUOTE, Query::Watermark((turn % 2 == 0).then_some(MarketId(0))));
+        s.run_for(1);
+    }
+    s.run_for(6_000);
+    let mut latest = 0;
+    for record in s.records(QUOTE) {
+        if let Some(Reading::Watermark(mark)) = record.reading().map(|it| it.reading) {
+            latest = mark.before.max(latest);
+        } else if let Record::Filled(it) = record {
+            assert!(it.terms.trades[0].time >= Some(latest), "it settles behind a watermark");
+        }
+    }
+}
+
+/// An ask with its expiry, after each way in which the sender hears of its pick too late: a bid with no claim takes
+/// it, or it has waited behind an edit and takes a bid.
+fn late_asks(tamper: fn(&mut Record)) -> [(Script, ActionId, Millis); 3] {
+    [None, Some(Gtc), Some(Ioc)].map(|takes| {
+        let mut s = Script::delaying((2, 4), 30);
+        (s.tamper, s.conditions.repeats) = (tamper, 0.0);
+        // The groups learn their round trip.
+        s.rest(2, buy(150, 1));
+        s.rest(3, sell(150, 1));
+        let old = s.rest(3, sell(200, 1));
+        s.rest(2, buy(if takes.is_some() { 100 } else { 1 }, 2));
+        takes.map(|_| s.order(3, Order { replaces: Some(old), ..Order::new(sell(100, 1), Gtc) }));
+        let expiry = s.now + 37;
+        let order = Order::new(sell(100, 1), takes.unwrap_or(Gtc));
+        let ask = s.order(0, Order { expires_at: Some(expiry), ..order });
+        s.run_for(25);
+        // It has no claim, since it expires too.
+        let bid = Order { expires_at: Some(s.now + 1_000), ..Order::new(buy(100, 1), Gtc) };
+        takes.is_none().then(|| s.order(1, bid));
+        poll_to_the_end(&mut s);
+        (s, ask, expiry)
+    })
+}
+
+fn date_of(s: &Script, ask: ActionId) -> Option<Millis> {
+    s.settled(BASE).iter().find(|it| it.claimant.order == ask || it.offer.order == ask)?.time
+}
+
+#[test]
+fn an_ask_that_is_picked_in_time_trades_and_is_dated_at_its_last_moment() {
+    for (mut s, ask, expiry) in late_asks(|_| ()) {
+        assert_eq!(date_of(&s, ask), Some(expiry - 1));
+        s.finish();
+        let Reading::Watermark(mark) = s.read(QUOTE, Query::Watermark(None)) else { panic!() };
+        assert_eq!(mark.before, s.now);
+    }
+}
+
+#[test]
+fn the_earlier_clock_ends_an_ask() {
+    for (life, filled) in [(500, 0), (1_500, 1)] {
+        let mut s = Script::new(2, 2);
+        s.groups[QUOTE.index()].ahead = 1_000;
         let expiry = s.now + life;
         let ask = expiring(&mut s, sell(100, 1), expiry);
-        after(&mut s);
-        s.run_for(100);
+        s.rest(0, sell(101, 1));
+        let ioc = s.place(1, buy(101, 1), Ioc);
+        assert_eq!(s.outcome(ioc), Ok(1));
         s.finish();
-        assert!(s.settled(BASE)[0].time >= Some(expiry), "the trade is dated in time");
-        (s, ask, expiry)
-    };
-    let run_ahead = |s: &mut Script| s.groups[QUOTE.index()].ahead = 1_000;
-    [
-        meet(12, |_| (), |s| _ = s.place(2, buy(100, 1), Gtc)),
-        meet(7, |s| _ = s.rest(2, buy(100, 1)), |_| ()),
-        meet(500, run_ahead, |s| _ = s.place(2, buy(100, 1), Ioc)),
-    ]
+        assert_eq!(s.settled(BASE)[0].price, 101 - filled);
+        assert!(date_of(&s, ask) < Some(expiry));
+    }
+}
+
+#[test]
+fn a_pick_that_a_stall_has_held_up_is_dated_in_time_or_refused() {
+    for (is_told, filled) in [(true, 1), (false, 0)] {
+        let mut s = Script::delaying((2, 3), 0);
+        s.rest(1, buy(100, 1));
+        // The sender hears nothing from before the ask comes, or from just after it has heard of that expiry.
+        let expires_at = Some(s.now + 100);
+        is_told.then(|| s.order(2, Order { expires_at, ..Order::new(sell(200, 1), Gtc) }));
+        s.run_for(20);
+        s.deaf.insert(QUOTE);
+        let ask = s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Ioc) });
+        s.run_for(150);
+        s.read(QUOTE, Query::Watermark(None));
+        s.deaf.clear();
+        poll_to_the_end(&mut s);
+        assert_eq!(s.outcome(ask).unwrap_or(0), filled);
+        assert!(date_of(&s, ask) < expires_at);
+        s.finish();
+    }
+}
+
+#[test]
+fn an_ask_must_last_until_its_sender_can_have_heard_of_it() {
+    for (life, outcome) in [(3, Err(Reason::Expired)), (30, Ok(1))] {
+        let mut s = Script::new(2, 2);
+        s.rest(1, buy(100, 2));
+        s.rest(0, sell(100, 1));
+        let expires_at = Some(s.now + s.conditions.delay_ms.0 + life);
+        let ask = s.order(0, Order { expires_at, ..Order::new(sell(100, 1), Ioc) });
+        assert_eq!(s.outcome(ask), outcome);
+    }
+}
+
+/// In format 7 a keeper did not tell its asks' expiries.
+fn misdated_asks() -> [(Script, ActionId, Millis); 3] {
+    late_asks(|record| {
+        if let Record::Sent(Envelope { message: Message::Replies(said), .. }) = record {
+            said.replies.retain(|reply| !matches!(reply, book::Reply::Expiry(..)));
+        }
+    })
+}
+
+#[test]
+fn the_audit_fails_a_trade_that_is_dated_after_its_ask_had_expired() {
+    for (s, ..) in misdated_asks() {
+        assert!(s.audit().verdict().contains("trades after its expiry"), "{}", s.audit().verdict());
+    }
 }
 
 /// What the owner's proof of its limit says, if it has only the records that `keep` picks.
@@ -109,7 +208,7 @@ fn prove(s: &Script, order: ActionId, keep: impl Fn(RecordRef) -> bool) -> Findi
 
 #[test]
 fn a_proof_shows_that_an_ask_was_picked_before_its_expiry() {
-    for (s, ask, expiry) in late_asks() {
+    for (s, ask, expiry) in misdated_asks().into_iter().take(2) {
         let found = prove(&s, ask, |_| true);
         let picks = Vec::from_iter(found.picks.values().flatten());
         assert!(found.holds && matches!(picks[..], [pick] if pick.time < expiry), "{found:?}");
@@ -120,7 +219,7 @@ fn a_proof_shows_that_an_ask_was_picked_before_its_expiry() {
 
 #[test]
 fn a_proof_shows_a_broken_promise_if_an_ask_was_picked_at_its_expiry() {
-    for (mut s, ask, expiry) in late_asks() {
+    for (mut s, ask, expiry) in misdated_asks().into_iter().take(2) {
         sign_anew(&mut s, BASE, |time, record| {
             let is_open = matches!(record.step(), Some((_, Step::Open(_))));
             if is_open || matches!(record, Record::Claimed(_)) {
@@ -177,5 +276,17 @@ fn an_edit_that_has_expired_on_its_way_back_is_in_no_read() {
     s.paused.clear();
     let book = s.answer(read).reading().unwrap().reading.clone();
     assert!(matches!(&book, Reading::Book { levels, .. } if levels.is_empty()), "{book:?}");
+    s.finish();
+}
+
+#[test]
+fn a_fast_senders_bid_expires_with_no_delay() {
+    let mut s = Script::delaying((2, 2), 1_000);
+    s.groups[QUOTE.index()].ahead = 900;
+    let expiry = s.now + 1_500;
+    expiring(&mut s, buy(100, 1), expiry);
+    s.run_for(620);
+    let sale = s.place(1, sell(100, 1), Ioc);
+    assert_eq!(s.outcome(sale), Ok(0));
     s.finish();
 }

@@ -117,12 +117,13 @@ fn an_order_trades_just_if_it_was_escrowed_before_the_switch_was_due() {
 
 #[test]
 fn a_switch_that_fell_due_in_a_stall_is_ahead_of_all_that_came_meanwhile() {
-    // The longer stall begins before a sender has warned of the time.
-    for (side, delay, stall) in
-        SIDES.into_iter().flat_map(|side| [(side, 0, 100), (side, DELAY, 100), (side, 0, 1_100)])
+    // The longest stall begins before a sender has warned of the time.
+    for (side, delay, stall) in SIDES
+        .into_iter()
+        .flat_map(|side| [(side, 0, 100), (side, DELAY, 100), (side, 0, 1_100), (side, 0, 3_600)])
     {
         let mut s = far_apart(delay);
-        let (order, due) = guard(&mut s, offer(side, 0), false, 1_600);
+        let (order, due) = guard(&mut s, offer(side, 0), false, stall.max(1_100) + 500);
         s.run_until(due - stall);
         let filled = ioc_in_stall(&mut s, (OTHER, taking(offer(side, 0))), due + 100);
         assert_eq!(filled, 0, "{side:?}, {delay}");
@@ -393,4 +394,45 @@ fn known_issue_a_short_switch_is_ahead_of_all_that_is_escrowed_after_its_time() 
     let (_, due) = guard(&mut s, offer(Side::Sell, 0), false, HOP);
     s.run_until(due);
     assert_eq!(ioc(&mut s, OTHER, buy(100, 1)), 0, "it trades after its time");
+}
+
+#[test]
+fn a_claim_that_a_cut_holds_up_takes_no_ask_from_after_its_switch() {
+    for ahead in [200, 1_200] {
+        let mut s = far_apart(0);
+        let (_, due) = guard(&mut s, offer(Side::Buy, 20), false, 5_000);
+        s.run_until(due - ahead);
+        s.deaf.insert(BASE);
+        let bid = s.place(OWNER, buy(100, 1), Ioc);
+        s.run_until(due);
+        s.place(OTHER, sell(100, 1), Gtc);
+        s.run_for(3 * HOP);
+        s.deaf.clear();
+        assert_eq!(s.outcome(bid).unwrap_or(0), 0, "{ahead}");
+        s.finish();
+    }
+}
+
+#[test]
+fn a_sale_gets_the_next_bid_though_the_first_ones_group_has_stalled_over_its_switch() {
+    let mut s = far_apart(0);
+    s.place(3, offer(Side::Buy, 1), Gtc);
+    let (_, due) = guard(&mut s, offer(Side::Buy, 0), false, 5_000);
+    s.run_until(due - 3_000);
+    assert_eq!(ioc_in_stall(&mut s, (OTHER, sell(99, 1)), due + 100), 1);
+    s.finish();
+}
+
+#[test]
+#[should_panic(expected = "the sale comes out short")]
+fn known_issue_so_it_does_if_the_stall_began_before_any_warning() {
+    let mut s = far_apart(0);
+    s.place(3, offer(Side::Buy, 1), Gtc);
+    let (_, due) = guard(&mut s, offer(Side::Buy, 0), false, 5_000);
+    s.run_until(due - 4_000);
+    assert_eq!(
+        ioc_in_stall(&mut s, (OTHER, sell(99, 1)), due + 100),
+        1,
+        "the sale comes out short"
+    );
 }

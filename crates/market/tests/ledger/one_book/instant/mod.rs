@@ -112,3 +112,32 @@ fn the_hardest_races_so_far_are_explained() {
     seeds.retain(|seed| judge(Kind::Plain, *seed).is_none());
     assert!(seeds.is_empty(), "{} races have no explanation: {seeds:?}", seeds.len());
 }
+
+/// Each race begins with two like offers at the best price. Its histories are then forged to say that the second had
+/// come first, so that whoever took the first has passed it.
+#[test]
+fn the_audit_fails_each_race_in_which_one_offers_picks_are_swapped() {
+    use harbourline_types::Record;
+    let forged = Mutex::new(0);
+    for_each_seed("0..400", |seed| {
+        let kinds = [Kind::Plain, Kind::Noisy, Kind::Sweeping, Kind::Troubled, Kind::Switching];
+        let mut twins = None;
+        let mut race = Race::run_after(kinds[seed as usize % 5], seed, |s, middle| {
+            let limit = [buy, sell][seed as usize / 5 % 2](middle, 2);
+            twins = Some([(); 2].map(|()| s.rest(11, limit)));
+        });
+        let twins = twins.unwrap();
+        let is_taken = race.s.settled(BASE).iter().any(|trade| trade.maker().order == twins[0]);
+        let is_stopped =
+            |it: &Record| matches!(it, Record::Stopped { owner, .. } if *owner == account(11));
+        if is_taken && !race.s.records(twins[0].group).any(is_stopped) {
+            super::doctored::swap(&mut race.s, twins);
+            assert_ne!(race.s.audit().verdict(), "ok");
+            super::doctored::swap(&mut race.s, twins);
+            assert_eq!(race.s.audit().verdict(), "ok");
+            *forged.lock().unwrap() += 1;
+        }
+    });
+    println!("{} histories were forged", forged.lock().unwrap());
+    assert!(forged.into_inner().unwrap() > 0);
+}
