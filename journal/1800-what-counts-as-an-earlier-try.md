@@ -28,6 +28,6 @@ An earlier try is an action of this client that has no outcome, could run, and h
 | An odd deadline for named actions | A request has one deadline, so a batch would split and lose its order. |
 | **Pick the action's random number so that four bits of its id say so** | Kept. |
 
-A named order or transfer takes 16 hashes of its id on average, and any other 1.07. With eight bits it would take 256, which by our estimate costs more than its signature. An id that was made elsewhere has the mark one time in 16, and then errs on the safe side. The tape shows ids, so it now shows which orders have a client id, though not whose they are.
+A named order or transfer takes 16 hashes of its id on average, and any other 1.07. With eight bits it would take 256, which by our estimate costs more than its signature. `/v1/prepare` and `harbourline prepare` were at first left out, so `resolve` said `never_ran` of their lost repeats. They now mark ids too. An id that was made elsewhere has the mark one time in 16, and then errs on the safe side. The tape shows ids, so it now shows which orders have a client id, though not whose they are.
 
 The page gives each action a new client id and stores all its tries. With the mark, a reload would have turned its "it never ran" into "it may have run". So `resolve` takes `byItself`.

@@ -17,3 +17,5 @@ Our first fix read the commit's public part, with no pass, for every client. But
 **What a broker still learns.** The client sends no key, but an order's answer names its account, and passes through the broker in the clear. So your own broker knows whose an order was once it has run, as [Privacy](../../docs/privacy.md) says, and can guess that later ones in that session are the same account's. Hiding that would take answers that members encrypt for the client.
 
 **Test.** Python's `test_nor_after_its_orders_have_traded`.
+
+That was weighed again for format 8, and not built. A broker checks each answer to judge its routes, so it would need a second, public proof that an answer has come, and members of formats 7 and 8 would have to agree on both. It would also hide nothing from a broker that is one of the asset's custodians, or through which the client reads its balance.

@@ -381,7 +381,9 @@ impl Draft {
                 return Err(malformed("only a gtc or post_only order can be a quote"));
             }
             let extras = options.extras_for(&action);
-            request.push(rand::random(), action, extras);
+            let (number, _) =
+                harbourline_client::marked_number(&request, (&action, &options), rand::random());
+            request.push(number, action, extras);
         }
         let fits = request.within_limits();
         fits.then_some(request).ok_or_else(|| malformed("a sweep must be a request's only action"))
@@ -417,6 +419,18 @@ mod tests {
         let draft = json!({ "admit_by": 9000, "actions": actions });
         let [first, again] = [(); 2].map(|()| build_at(1000, draft.clone()).unwrap().id_at(0));
         assert_ne!(first, again);
+    }
+
+    #[test]
+    fn an_id_shows_whether_its_draft_had_a_client_id() {
+        for _ in 0..64 {
+            let named = place(json!({ "client_id": "1", "first_tried": 5, "quote": true }));
+            let request = build(None, json!([named, place(json!({}))])).unwrap();
+            assert_eq!(
+                [0, 1].map(|at| harbourline_client::may_be_repeat(request.id_at(at))),
+                [true, false]
+            );
+        }
     }
 
     #[test]

@@ -42,7 +42,7 @@ pub(crate) use delay::OUT_OF_REACH;
 pub(crate) use pool::MOST_URLS;
 pub use sealing::may_take;
 pub use signing::Wanted;
-pub use submit::{admitting_group, may_be_repeat};
+pub use submit::{admitting_group, marked_number, may_be_repeat};
 
 use crate::GoneOffers;
 use crate::{Config, Event, Options, Output, SubmitError, Ticket};
