@@ -13,6 +13,7 @@ from liar import (
     Json,
     Liar,
     Lie,
+    after,
     changing,
     denying,
     records,
@@ -29,8 +30,8 @@ async def make_changes(client: hl.Client, count: int) -> None:
         await client.transfer("EUR", 1, to)
 
 
-async def sequences(client: hl.Client, after: int, count: int) -> list[int]:
-    async with asyncio.timeout(60), aclosing(client.watch_account("EUR", after)) as changes:
+async def sequences(client: hl.Client, start: int, count: int) -> list[int]:
+    async with asyncio.timeout(60), aclosing(client.watch_account("EUR", start)) as changes:
         return [(await anext(changes)).balance.sequence for _ in range(count)]
 
 
@@ -179,3 +180,70 @@ async def test_a_watch_tells_each_leg_of_a_sweep_once(trader: NewTrader) -> None
             order = await anext(watch)
             closes += [(order.id, order.symbol or "")] * (order.status == "closed")
     assert sorted(closes) == sorted((id, leg.symbol) for id in sweeps for leg in legs)
+
+
+@pytest.mark.parametrize("read", ["Account", "Mentions", "Records"])
+async def test_a_distant_watch_of_orders_takes_no_round_trip_for_each(
+    trader: NewTrader, liar: Liar, read: str
+) -> None:
+    """These are the reads of a new order's terms, of an edit's, and of what it has filled."""
+
+    async def slowly(call: Call) -> None:
+        nonlocal under_way, round_trips
+        # The client sends a slow one again.
+        if any(it.body["fetch"] == call.body["fetch"] for it in slowed):
+            await after(1)(call)
+            return
+        slowed.append(call)
+        round_trips, under_way = round_trips + (under_way == 0), under_way + 1
+        await all_placed.wait()
+        await asyncio.sleep(1)
+        under_way -= 1
+        await call.relay()
+
+    maker, taker, all_placed = await trader(), await trader(), asyncio.Event()
+    slowed, under_way, round_trips = list[Call](), 0, 0
+    far = hl.Client(maker.network, [liar.url], maker._key, timeout=60)
+    async with asyncio.timeout(120), far, aclosing(far.watch_orders(MARKET)) as orders:
+        first = asyncio.ensure_future(anext(orders))
+        await liar.until_asked("Subscribe", 2)
+        order = await maker.create_order(MARKET, "limit", "sell", "0.4", 50_000)
+        await first
+        liar.instead[read] = slowly
+        for price in range(50_010, 50_310, 10):
+            if read == "Records":
+                await taker.create_order(MARKET, "limit", "buy", "0.01", price)
+            if read == "Account":
+                order = await maker.create_order(MARKET, "limit", "sell", "0.01", price)
+            else:
+                order = await maker.edit_order(order.id, MARKET, "limit", "sell", price=price)
+        all_placed.set()
+        while (await anext(orders)).id != order.id:
+            pass
+    assert 0 < round_trips < 10
+
+
+async def test_a_watch_of_orders_that_cannot_keep_up_raises(trader: NewTrader, liar: Liar) -> None:
+    async def quote() -> None:
+        await liar.until_asked("Subscribe", 2)
+        while True:
+            order = await maker.create_order(MARKET, "limit", "sell", "0.01", 900_000)
+            await maker.cancel_order(order.id, MARKET)
+            await asyncio.sleep(0.1)
+
+    async def one_commit_a_page(call: Call) -> None:
+        call.body["fetch"]["select"]["Account"]["commits"] = 1
+        await after(1)(call)
+
+    maker = await trader()
+    far = hl.Client(maker.network, [liar.url], maker._key, timeout=6)
+    liar.instead["Account"] = one_commit_a_page
+    quoting = asyncio.ensure_future(quote())
+    try:
+        async with asyncio.timeout(120), far, aclosing(far.watch_orders(MARKET)) as orders:
+            with pytest.raises(hl.Unavailable, match="too slow") as raised:
+                async for _ in orders:
+                    pass
+        assert raised.value.resume
+    finally:
+        quoting.cancel()

@@ -37,6 +37,8 @@ pub struct Life {
     was_replaced: bool,
     /// The last record that its answer lists, which may say what a replaced order had filled.
     last_listed: Option<RecordRef>,
+    /// That record, if it has been read ahead.
+    last_record: Option<(RecordRef, Record)>,
     counted: Option<Lots>,
     /// What it gave back as it ended, while fills held the rest.
     given_back: Lots,
@@ -62,6 +64,17 @@ fn order_of(record: &Record) -> Option<ActionId> {
         Record::Released { order, .. } => Some(*order),
         _ => None,
     }
+}
+
+/// The action `id`, from the commit that admitted it.
+pub async fn admitted(cx: &Context, id: ActionId) -> Result<Option<Signed>, Error> {
+    let found = cx.client.admission(id).await?;
+    let mut all = found.iter().filter_map(|(at, proven)| proven.get(*at)).flat_map(Signed::all_in);
+    Ok(all.find(|it| it.id == id))
+}
+
+pub fn is_an_edit(signed: &Signed) -> bool {
+    matches!(&signed.action, Action::Place(it) if it.replaces.is_some())
 }
 
 /// Whether each trade has one of `limits`, and none of those is passed in price or size.
@@ -371,17 +384,16 @@ impl Life {
             return Ok(());
         }
         if self.signed.is_none() {
-            let found = match cx.client.admission(id).await {
+            self.signed = match admitted(cx, id).await {
                 Err(Error::Unserved(why)) if why.ends_history() && self.offer().is_some() => None,
                 found => found?,
             };
-            let all =
-                found.iter().filter_map(|(at, proven)| proven.get(*at)).flat_map(Signed::all_in);
-            self.signed = Vec::from_iter(all).into_iter().find(|it| it.id == id);
         }
-        let replaces = matches!(self.signed.as_ref().map(|it| &it.action), Some(Action::Place(it)) if it.replaces.is_some());
-        if let Some(at) = self.last_listed.filter(|_| replaces && self.counted.is_none())
-            && let Record::Effects(effects) = cx.client.record(at).await?.value
+        if let Some(at) = self.last_listed.filter(|_| self.is_an_edit() && self.counted.is_none())
+            && let Record::Effects(effects) = match self.last_record.take() {
+                Some((place, record)) if place == at => record,
+                _ => cx.client.record(at).await?.value,
+            }
         {
             self.counted = effects.replaced.map(|it| it.counted);
             // An edit that such fills have kept out of the book is answered before they end.
@@ -397,6 +409,15 @@ impl Life {
             }
         }
         Ok(())
+    }
+
+    /// Takes what has been read ahead for it.
+    pub fn learn(&mut self, signed: Option<Signed>, last_record: Option<(RecordRef, Record)>) {
+        (self.signed, self.last_record) = (self.signed.take().or(signed), last_record);
+    }
+
+    pub fn is_an_edit(&self) -> bool {
+        self.signed.as_ref().is_some_and(is_an_edit)
     }
 
     /// The undecided fills that may add to its own trades.

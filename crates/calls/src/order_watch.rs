@@ -1,6 +1,9 @@
 //! The stream of an account's orders.
 
-use crate::account::{Commit, commits, readable, sequence_at};
+mod ahead;
+
+use self::ahead::Ahead;
+use crate::account::{commits, readable, sequence_at};
 use crate::answers::Status;
 use crate::context::{Context, Moment};
 use crate::failure::{Result, bad};
@@ -79,7 +82,7 @@ struct Following {
     read_at: HashMap<ActionId, Height>,
     /// The last such read. An order that it did not show had ended by then.
     last_read: Height,
-    commits: Stream<Commit>,
+    ahead: Ahead,
     /// The number of the last change that it has taken.
     sequence: u64,
 }
@@ -95,14 +98,14 @@ impl Following {
             Some(_) => return Err(bad("that cursor is from a watch of another market")),
             None => sequence_at(cx, asset, began).await?,
         };
-        let commits = commits(cx, asset, sequence).await?;
+        let ahead = Ahead::new(commits(cx, asset, sequence).await?, cx.client.read_timeout());
         let (mut lives, mut read_at, mut last_read) = (Lives::new(asset), HashMap::new(), 0);
         for page in open_in(cx, asset).await? {
             last_read = page.proof.header().height;
             read_at.extend(page.value.iter().map(|it| (it.open.id, last_read)));
             lives.all.extend(page.value.into_iter().map(|it| (it.open.id, it.into())));
         }
-        Ok(Following { cx: cx.clone(), lives, read_at, last_read, commits, sequence })
+        Ok(Following { cx: cx.clone(), lives, read_at, last_read, ahead, sequence })
     }
 
     /// It first says where it starts.
@@ -120,7 +123,11 @@ impl Following {
         if life.has_start() && !is_ahead && !life.lacks_trades() || life.is_older_than_history {
             return Ok(Some(life));
         }
-        match lives::find_from(&self.cx, (self.lives.asset(), Some(height)), id).await {
+        let found = match self.ahead.older.remove(&(id, height)) {
+            Some(found) => found,
+            None => lives::find_from(&self.cx, (self.lives.asset(), Some(height)), id).await,
+        };
+        match found {
             Err(Error::Unserved(why)) if why.ends_history() => Ok(Some(life.older_than_history())),
             found => {
                 self.read_at.remove(&id);
@@ -131,15 +138,10 @@ impl Following {
 
     async fn next(&mut self) -> Result<Vec<WatchedOrder>> {
         let (cx, asset) = (&self.cx.clone(), self.lives.asset());
-        let (mut commit, in_doubt) = self.commits.next().await.ok_or(Error::Closed)??;
+        let (commit, in_doubt) = self.next_commit().await?;
         self.sequence = commit.change.sequence;
         let (height, touched) =
             (commit.proven.header().height, lives::touched(&cx.genesis, &commit));
-        // A stream's commit has no requests, and only they show a new order's terms.
-        if !commit.has_requests() && touched.iter().any(|id| !self.lives.all.contains_key(id)) {
-            let page = cx.client.history(asset, cx.account()?, Some(height), 1).await?;
-            commit = page.commits.into_iter().next().ok_or(Error::Nonsense)?;
-        }
         self.lives.note(&cx.genesis, &commit, true, |id| {
             self.read_at.get(&id).is_some_and(|it| height <= *it)
         });
@@ -149,6 +151,7 @@ impl Following {
             let Some(life) = life else { continue };
             let Some(mut life) = self.whole(id, life, height).await? else { continue };
             life.in_doubt.clone_from(&in_doubt);
+            life.learn(self.ahead.signed.remove(&id), self.ahead.records.remove(&(id, height)));
             let is_open = if life.has_start() {
                 let mut orders = life.orders(cx, asset, id).await?;
                 let is_open = orders.is_empty() || orders.iter().any(|it| it.status.is_open());
@@ -170,6 +173,7 @@ impl Following {
                 changed.push(WatchedOrder::Bare(bare));
                 is_open
             };
+            self.ahead.lag.end_step();
             if is_open {
                 self.lives.all.insert(id, life);
             } else {
