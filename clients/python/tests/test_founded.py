@@ -300,16 +300,22 @@ async def test_a_private_answer_is_found_through_its_fate(trader: NewTrader, lia
 async def test_a_broker_that_drops_the_pass_does_not_make_an_owners_proof_public(
     dev: Founded, trader: NewTrader, liar: Liar
 ) -> None:
-    async def anonymously(call: Call) -> None:
-        call.message = {"Fetch": {name: call.body[name] for name in ("token", "fetch")}}
+    """A client may change brokers at any time, so the liar is whichever it asks first."""
+
+    async def anonymously(broker: Liar, call: Call) -> None:
+        if first_asked.setdefault(call.kind, broker) is broker:
+            call.message = {"Fetch": {name: call.body[name] for name in ("token", "fetch")}}
         await call.relay()
 
-    owner = await trader([liar.url, dev.urls[1]])
-    offer = await owner.create_order(MARKET, "limit", "sell", "0.1", 1000)
-    await (await trader()).create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
-    liar.instead = dict.fromkeys(("Mentions", "Records", "Among", "Account"), anonymously)
-    assert not (await owner.prove("limit", offer.id)).is_public
-    assert liar.calls("Mentions")
+    first_asked, kinds = dict[str, Liar](), ("Mentions", "Records", "Among", "Account")
+    async with lying(dev.urls[1]) as other:
+        owner, taker = await trader([liar.url, other.url]), await trader()
+        offer = await owner.create_order(MARKET, "limit", "sell", "0.1", 1000)
+        await taker.create_order(MARKET, "limit", "buy", "0.1", 1000, time_in_force="IOC")
+        for broker in liar, other:
+            broker.instead = dict.fromkeys(kinds, partial(anonymously, broker))
+        assert not (await owner.prove("limit", offer.id)).is_public
+    assert "Mentions" in first_asked
 
 
 async def test_a_calls_pass_lets_its_broker_ask_nothing_else(trader: NewTrader, liar: Liar) -> None:
