@@ -10,4 +10,4 @@
 
 **Cost.** A second `End` for a bid that is picked while its first is on the way.
 
-**Test.** `a_bid_that_is_reduced_below_two_fills_that_fail_in_a_cut_stays_true_in_its_book`, in `market`.
+**Tests.** `a_bid_that_is_reduced_below_two_fills_that_fail_in_a_cut_stays_true_in_its_book` and `a_bid_whose_end_has_missed_its_book_costs_one_sale`, in `market`. The first passed with the bug in, as it was first written, since the rig's two fills seem to fail in one commit.

@@ -469,6 +469,8 @@ fn a_bid_that_is_reduced_below_two_fills_that_fail_in_a_cut_stays_true_in_its_bo
     }
     s.apart.insert((BASE, QUOTE));
     s.deaf.clear();
+    // This has the first looked at again in the cut, as the end of one fill alone would.
+    s.act(0, QUOTE, Action::Reduce { order: bid, market: MarketId(0), lots: 9 });
     s.run_for(12_000);
     s.apart.clear();
     s.run_for(3_000);
@@ -477,4 +479,27 @@ fn a_bid_that_is_reduced_below_two_fills_that_fail_in_a_cut_stays_true_in_its_bo
     assert_eq!(s.outcome(sale), Ok(10));
     s.finish();
     assert_eq!(s.settled(BASE)[0].lots, 3);
+}
+
+#[test]
+fn a_bid_whose_end_has_missed_its_book_costs_one_sale() {
+    let mut s = Script::new(2, 3);
+    let bid = s.rest(0, buy(100, 1));
+    s.rest(1, buy(99, 5));
+    s.tamper = |record| {
+        if let Record::Sent(Envelope { message: Message::Entries(sent), .. }) = record
+            && let [book::Entry::End { order, .. }] = &mut sent.entries[..]
+        {
+            order.admit_by += 1;
+        }
+    };
+    s.cancel(0, bid);
+    s.run_for(1_000);
+    s.tamper = |_| ();
+    let sales = [(); 2].map(|()| {
+        let sale = s.place(2, sell(99, 2), Ioc);
+        s.run_for(1_000);
+        s.outcome(sale)
+    });
+    assert_eq!(sales, [Ok(1), Ok(2)]);
 }
