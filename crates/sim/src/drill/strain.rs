@@ -116,6 +116,11 @@ fn known_issue_close_to_capacity_a_short_cut_costs_fills() {
     for more in [0, 100, 200, 300].map(|ms| ms * MILLISECOND) {
         assert_carried_close_to_capacity((cut.clone(), lasting + more));
     }
+    // It costs only a few, and in some runs none.
+    for seed in (0..32).map(|it| 8 * it + 5) {
+        let takers = run(BARELY, Some(short_cut()), seed);
+        assert!(takers.iter().all(|taker| taker.filled), "the fault costs fills");
+    }
 }
 
 /// The locks that last over 10 s if the processors fall to `speed` for half a minute.
