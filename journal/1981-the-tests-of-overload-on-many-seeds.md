@@ -6,8 +6,8 @@ The simulator's tests of overload each had one seed, and flipped with any change
 
 | Test | On other seeds | Cause | What was done |
 |---|---|---|---|
-| No overload starts an appeal | With sweeps, 1 of 8 failed, and 2 of 8 once copies were dropped | [Two kinds of needless appeal](bugs/overload-starts-needless-appeals.md) | Both are fixed. |
-| Waits are short 2 s after a surge | 2 of 78 runs were over 500 ms, and a test has up to six | A resting spare that is 1 to 2 s behind | It now sends its clients away. |
+| No overload starts an appeal | With sweeps, 1 of 8 failed, and 2 of 8 once copies were dropped | [Two kinds of needless appeal](bugs/overload-starts-needless-appeals.md) | Both are fixed. None of 12 seeds fails now. |
+| Waits are short 2 s after a surge | 2 of 78 runs were over 500 ms, and a test has up to six | A resting spare that is 1 to 2 s behind | It sends its clients away sooner, but [the tail is not gone](bugs/surge-leaves-windows-narrow.md). |
 | Most takers fill at three times the load | Runs differ by 10%, and the limit is within that of their mean | Noise, with little margin | The test takes the mean of five such trials. |
 
 ## The spare
@@ -20,7 +20,7 @@ We had [blamed narrow windows](bugs/surge-leaves-windows-narrow.md). In both run
 | **1 s** | 312 | 387 |
 | 0.5 s | 294 | 348 |
 
-At 0.5 s its clients crowd the working members for much of the surge.
+At 0.5 s its clients crowd the working members for much of the surge. With [the new repairs](1870-after-a-stall-of-the-hub.md) as well, one run had 609 ms, so that test is an expected failure again.
 
 ## Takers that fill
 

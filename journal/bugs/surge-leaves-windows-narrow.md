@@ -21,6 +21,6 @@ None is better, so none was kept, whatever it might do to the test's own rates. 
 
 [A valve that goes by load](../1780-a-valve-driven-by-load.md) passed this test in an early form, and failed it in the form that real machines needed. It was not kept.
 
-Later runs over 500 ms had [another cause](../1981-the-tests-of-overload-on-many-seeds.md#the-spare), a spare that was behind, which is mended.
+Later runs over 500 ms had [another cause](../1981-the-tests-of-overload-on-many-seeds.md#the-spare): their broker was a resting spare that was behind. It now sends its clients away from 1 s behind, which is not enough. At `7f91e5e9` one rate of six gives 609 ms, through a spare that runs the surge's last large commits. A limit of 0.5 s cost a tenth of the surge's fills.
 
-**Test.** None shows it now. With later changes its six rates all pass again, though the cause stands, so it is an ordinary test once more.
+**Test.** `known_issue_two_seconds_after_a_greater_surge_an_order_still_waits`, with its rates and its limit unchanged. Few runs show it, so any change may hide it again.
