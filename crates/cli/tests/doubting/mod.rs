@@ -63,7 +63,12 @@ fn the_command_line_reduces_an_order_whose_claim_is_in_doubt() {
     let said = command(&format!("reduce {} 0.5", id.as_str().unwrap()));
     (0..4).chain(8..12).for_each(|peer| api.signal(peer, Signal::CONT));
     assert_eq!(said["might_run"], true, "{said}");
-    once(|| (command("orders --asset EUR") == json!([])).then_some(()));
+    // The reduction has waited for that fill, and leaves the order its new size (D11).
+    once(|| {
+        let open = command("orders --asset EUR");
+        let left = json!([open[0]["id"], open[0]["size"], open[0]["filled"], open[1]]);
+        (left == json!([id, "0.500", "0.100", null])).then_some(())
+    });
 }
 
 #[test]
