@@ -129,7 +129,16 @@ impl Replay {
     /// An offer from before an upgrade is to be entered again, in its turn. In format 7, one that a fill held had none.
     pub(super) fn expect_again(&mut self, id: ActionId) {
         self.orders.note(&id, |order| order.made = 0);
-        let Some(offer) = self.orders.get(&id) else { return };
+        let Some(signing) = self.signing_again(id) else { return };
+        if self.orders.get(&id).is_some_and(Order::is_reserved) && !self.rules.has(Rule::OneLine) {
+            self.unentered.edits.insert(id, signing);
+        } else {
+            self.queue_entry(signing);
+        }
+    }
+
+    fn signing_again(&self, id: ActionId) -> Option<Signing> {
+        let offer = self.orders.get(&id)?;
         let order = Placing {
             party: Party { order: id, owner: offer.owner },
             signer: offer.signer,
@@ -142,12 +151,7 @@ impl Replay {
             named: None,
             date: 0,
         };
-        let signing = Signing { order, replaces: None, since: None };
-        if offer.is_reserved() && !self.rules.has(Rule::OneLine) {
-            self.unentered.edits.insert(id, signing);
-        } else {
-            self.queue_entry(signing);
-        }
+        Some(Signing { order, replaces: None, since: None })
     }
 
     /// Checks one of this group's own entries, at the end of the commit in which it is recorded.
@@ -250,6 +254,16 @@ impl Replay {
     fn take_signing(&mut self, id: ActionId, market: MarketId) -> Check<Signing> {
         if let Some(edit) = self.unentered.edits.remove(&id) {
             return Ok(edit);
+        }
+        // A saved bid is entered again if its book refuses it (D18). A book that still has it takes no notice.
+        let is_saved = |bid: &Order| bid.entry > 0 && bid.open && !bid.claiming;
+        let mut new = self.unentered.new.get(&market).into_iter().flatten();
+        if self.rules.has(Rule::OneLine)
+            && self.orders.get(&id).is_some_and(is_saved)
+            && !new.any(|it| it.order.party.order == id)
+            && let Some(signing) = self.signing_again(id)
+        {
+            return Ok(signing);
         }
         loop {
             let next = self.unentered.new.entry(market).or_default().pop_front();

@@ -76,7 +76,7 @@ pub(super) struct Order {
     /// Whether its unreserved size can still trade.
     pub open: bool,
     /// Whether it waits for its own answer.
-    claiming: bool,
+    pub claiming: bool,
     /// Whether it waits for its Closed record.
     closing: bool,
     /// Whether its answer has said that it was taken back, and no record yet by what.

@@ -173,6 +173,10 @@ impl Line {
         }
     }
 
+    pub fn skip_delays(&mut self) {
+        self.early.skip_delays(Side::Buy);
+    }
+
     /// The scan drops it when it gets there.
     pub fn forget_sweep(&mut self, ticket: Ticket) {
         self.count -= usize::from(self.sweeps.remove(&ticket.number));

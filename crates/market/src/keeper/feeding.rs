@@ -223,6 +223,7 @@ impl Exchange {
                 for kept in partner.books.values_mut() {
                     kept.moves.push(Move::Heard(question));
                     kept.book.hear(question);
+                    (question == Entries::ALONE).then(|| kept.book.skip_delays());
                 }
                 partner.pass_fence(question);
             }

@@ -54,8 +54,13 @@ impl Exchange {
             let errand = self.trading.errands.get((keeper, number));
             let is_reduction =
                 errand.is_some_and(|it| matches!(it.purpose, Purpose::Reduce { .. }));
+            let has_delay = self.cx.genesis.cancel_wait(entry.market).delay > 1;
             let link = self.sender.link(keeper);
             link.stop_awaiting(number);
+            if has_delay && matches!(entry.effect, Effect::Ends | Effect::Replaces { .. }) {
+                // Its book must not wait for the delay all over again.
+                link.note_saved();
+            }
             if is_reduction {
                 link.last_unruled = link.last_unruled.max(Some(number));
             } else if let Effect::Offers(_) = entry.effect {

@@ -12,7 +12,7 @@ use crate::sender::link::Effect;
 use crate::tables::{Key, Mark, Sorted};
 use crate::trading::errands::EntryId;
 use harbourline_types::book::Entry;
-use harbourline_types::{Account, ActionId, GroupId, MarketId, Output, Reason, Side};
+use harbourline_types::{Account, ActionId, GroupId, Height, MarketId, Output, Reason, Side};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -146,6 +146,27 @@ impl Exchange {
         let last_sent_at = self.sender.links.get(&entry.0).map_or(0, |link| link.last_order_at);
         self.finish_alone(entry, (effect, last_sent_at), out);
         true
+    }
+
+    /// A book has told a bid to try again. If that has been answered as saved (D18), this group does so for it, and
+    /// says that it will. An end that is on its way would miss it then.
+    pub(crate) fn save_again(&mut self, slot: Slot) -> bool {
+        let (offer, edits) = (&self.offers[slot], &self.trading.edits);
+        let half @ (side, keeper) = self.cx.half(offer.market);
+        let is_saved = side == Side::Buy
+            && !offer.flags.never_rests()
+            && self.trading.arrivals.get(slot).is_none_or(|arrival| arrival.is_ruled)
+            && self.sender.is_ahead_of(keeper);
+        let is_ending = !offer.is_closable()
+            || offer.flags.is_cancelling()
+            || !edits.of(&offer.key).is_empty()
+            || edits.reductions_of(offer.key, Height::MAX) > 0;
+        if is_saved && !is_ending {
+            let backlog = self.sender.unsent.backlogs.entry(half).or_default();
+            backlog.offers.insert(offer.receipt, offer.key);
+            self.sender.link(keeper).note_saved();
+        }
+        is_saved && !is_ending
     }
 
     /// The first that is unsent, if it can go now.

@@ -47,6 +47,7 @@ impl Exchange {
                 self.end_by_book(slot, cause.reason(), out)
             }
             Ruling::Ended(Ending::Closed(_)) => {}
+            Ruling::Ended(Ending::Refused(Reason::Contended)) if self.save_again(slot) => {}
             Ruling::Ended(Ending::Refused(reason)) => self.end_by_book(slot, reason, out),
         }
     }

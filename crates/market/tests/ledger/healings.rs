@@ -250,3 +250,37 @@ fn no_ask_is_refused_for_a_bid_that_was_cancelled_in_a_cut_which_its_keeper_has_
         assert_eq!((s.closed(ask), s.holds(seller, BASE).1), (None, 10), "{tif:?}");
     }
 }
+
+#[test]
+fn a_saved_bid_that_its_book_has_refused_as_contended_in_the_cut_gets_those_lots() {
+    let mut s = Script::new(4, 4);
+    let ask = s.rest(OWNER, sell(100, 1));
+    let far = s.genesis.find_market("A2/A3").unwrap().0;
+    s.deaf.insert(GroupId(2));
+    s.sweep(KEY, &[(buy(100, 1), &[]), (Limit { market: far, ..buy(100, 1) }, &[])]);
+    s.run_for(40);
+    let bid = s.rest(OTHER, buy(101, 1));
+    s.run_for(600);
+    s.cut.insert(BASE);
+    s.run_for(6_000);
+    assert_eq!(s.outcome(bid), Ok(0));
+    s.finish();
+    let trades = s.settled(BASE).into_iter().map(|it| [it.maker().order, it.taker().order]);
+    assert_eq!((Vec::from_iter(trades), s.closed(bid)), (vec![[ask, bid]], None));
+}
+
+#[test]
+fn a_bid_that_was_cancelled_in_a_short_cut_does_not_wait_for_the_delay_again() {
+    let mut s = Script::delaying((2, 3), 1_000);
+    let bid = s.rest(OWNER, buy(100, 1));
+    s.run_for(2_000);
+    s.cut.insert(BASE);
+    let cancel = s.cancel(OWNER, bid);
+    s.answer(cancel);
+    s.cut.clear();
+    s.run_for(700);
+    let ask = s.place(OTHER, sell(100, 1), PostOnly);
+    assert_eq!(s.outcome(ask), Ok(0));
+    s.finish();
+    assert_eq!(s.closed(ask), None);
+}

@@ -191,6 +191,10 @@ impl Line {
         );
     }
 
+    pub fn skip_delays(&mut self) {
+        self.undelayed_through = self.arrived;
+    }
+
     pub fn take(&mut self, ticket: Ticket) -> Option<Waiter> {
         let waiter = self.waiters.remove(&self.arrivals.remove(&ticket)?)?;
         self.end_turn(&waiter);

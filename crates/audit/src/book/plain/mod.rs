@@ -214,6 +214,7 @@ impl Rules for Book {
     fn hear(&mut self, question: u64, _: Millis) -> Check {
         self.heard = self.heard.max(question);
         self.matching.is_sender_alone = question == Entries::ALONE;
+        self.matching.is_sender_alone.then(|| self.line.skip_delays());
         Ok(())
     }
 
