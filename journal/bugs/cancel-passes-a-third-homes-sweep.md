@@ -24,3 +24,5 @@
 None would stop the liar from buying its own offer by a second account, which the manual admits. Only sealing each leg to its keeper would.
 
 **Tests.** In `market`, `one_book::sweeping::no_end_passes_a_third_homes_sweep_*`, and for one commit later the expected failure `known_issue_with_no_delay_an_end_passes_a_third_homes_sweep_that_comes_a_commit_later`. That replaces the simulator's, which ran 400 seeds and would now fail only by luck. `sim --fairness` has four new rows for this scene, so a long run of it shows the rest.
+
+**No rule of the keeper's can mend it.** Until it hears from the home, a run with the sweep and one without are the same to it. So an end must wait for word from every group that could be a home, and then from that home's other payers. Under the peak load that is about 177,000 more extracts a second (60 keepers, 25 commits, 59 questions and answers), where all trade now takes 5,700. That figure is counted, and was not run. Sealing each leg to its keeper was not tried: the home and the payers must read a leg's market, price and size to fund it, and a member needs no more to cancel ahead of it.

@@ -17,3 +17,5 @@
 **Tried.** [762](../762-waits-that-were-tried.md) has a fix for this form, which a second key gets round. No place can be told from one that will trade until the earlier claims on its old offer have come.
 
 **In format 7** ([1000](../1000-one-matching.md)) a replacement that a stop will end holds nothing. But if a second key takes its old offer, an order that wants what it holds still waits for the market's delay. Tests in `market`: `ending_limits::a_crossing_replacement_that_never_trades_holds_up_no_later_taker`, `endings::a_replacement_that_is_not_placed_keeps_no_offer_from_a_later_order`.
+
+**A charge would not help.** One could put an edit that takes nothing on [the abort budget](../405-a-debt-bars-only-contested-offers.md). But an edit that does take holds later takers just as long, and it is free if it takes its own second key's ask. `one_lot_edits_delay_each_taker_by_one_wait_at_most` shows that hold, and that it lasts one delay at most. An edit that a member can read must be ahead of what comes later, for as long as its end must wait. So the hold is the price of the delay itself.

@@ -31,3 +31,13 @@ The proof is for a grant that is unheard. A sweep's proceeds may be known before
 **Tests.** Expected to fail: `known_issue_a_later_order_passes_one_that_waits_for_a_fills_proceeds`, which is run 2. `an_order_that_never_has_its_funds_holds_up_nobody` is run 1.
 
 **In format 7** ([1000](../1000-one-matching.md)) no order that waits for funds has a place, even if its own cancel will free them. Format 6 kept one for that. Test in `market`: `ending_limits::known_issue_a_later_order_passes_one_that_waits_for_a_cancels_funds`.
+
+## Why the line cannot keep a place for it
+
+This is reasoned, and nothing was built. A cancel frees its funds only if its offer is not taken first, and it may be in another book.
+
+- **A place in the book** would wait for an end in a second book. That end can be behind a place there, which waits for an end in the first. Two keys can close that ring at will, and the line's one guarantee is that an entry waits only for those ahead of it.
+- **A place in the paying group,** as in format 6, holds back later orders that have been opened. A member can then read one, and cancel ahead of it, since a fence passes only what has been sent. To hold back the fences as well closes the same ring.
+- **A refusal** would be true, but would break every program that cancels and places in one request.
+
+An edit is the form that has a place, since its end and its order are one entry in one book.

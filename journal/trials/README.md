@@ -225,6 +225,8 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 
 `younger-sweeps-wait.patch` has a sweep wait for an older one before it dies, for its time over `PART` ([1900](../1900-no-sweep-passes.md)). `own-fills-for-claims.patch` has a keeper open its own fill for a claim that passes one, with `OWN_FILL=1` ([1902](../1902-claims-follow-the-keepers-fills.md)). It applies to the commit before claims followed. Both were measured with the changes to `market` in `patient-sweeps.patch`.
 
+`edits-make-way.patch` lets the orders for an edit's old offer go ahead of it, with `MAKE_WAY=1` ([the bug](../bugs/edit-is-kept-from-taking.md)).
+
 `least-age.patch` gives a retention a least age, and refuses the heaviest keys when young history crowds it. `finds/funded-flood` measures it ([1620](../1620-a-least-age-for-history.md)).
 
 `appeals-by-group-time.patch` counts the latest time of an appeal in group time, and brings it forward. One run showed no gain ([the bug](../bugs/slow-sweeps-appeal-and-collapse.md)).

@@ -86,6 +86,12 @@ fn a_bid_that_its_switch_overtakes_hides_no_later_ask() {
     }
 }
 
+/// The sender grants the sale 2.1 s after it has sent the bid, and saves that bid a moment later (D16).
+#[test]
+fn known_issue_a_late_bid_is_ahead_of_a_sale_from_just_before_it_was_saved() {
+    assert_eq!(judge(Kind::Troubled, 3_022_656), None);
+}
+
 /// A judge that explained anything would show nothing.
 #[test]
 fn few_races_are_explained_once_a_lot_is_taken_from_their_trades() {
