@@ -177,7 +177,7 @@ fn nor_does_a_sweep_that_a_third_group_has_opened() {
     s.apart.clear();
     s.run_for(5_000);
     s.finish();
-    assert!(!prices(&s, sweep).contains(&99), "it passed size that came back");
+    assert!(s.settled(BASE).iter().all(|trade| trade.price != 99), "it passed size that came back");
 }
 
 /// The first bid's claim would hold all of its lots while it followed the edit's fill.
