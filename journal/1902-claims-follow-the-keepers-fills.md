@@ -40,4 +40,6 @@ A fill that comes back short with no fault, as [beside a failing sweep](bugs/fai
 
 ## What is left
 
+An ioc can still [find nothing while lots are out](bugs/order-passes-size-that-comes-back.md).
+
 If the two groups are cut apart and both reach the panel, each appeals both fills, and the panel could decide them differently. That is reasoned: the judge's races have no panel.

@@ -227,6 +227,8 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 
 `edits-make-way.patch` lets the orders for an edit's old offer go ahead of it, with `MAKE_WAY=1` ([the bug](../bugs/edit-is-kept-from-taking.md)).
 
+`empty-orders-follow.patch` has an order that finds nothing wait for its market's open fills, and holds the judge of races to that ([the bug](../bugs/order-passes-size-that-comes-back.md)).
+
 `least-age.patch` gives a retention a least age, and refuses the heaviest keys when young history crowds it. `finds/funded-flood` measures it ([1620](../1620-a-least-age-for-history.md)).
 
 `appeals-by-group-time.patch` counts the latest time of an appeal in group time, and brings it forward. One run showed no gain ([the bug](../bugs/slow-sweeps-appeal-and-collapse.md)).
