@@ -229,6 +229,8 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 
 `empty-orders-follow.patch` has an order that finds nothing wait for its market's open fills, and holds the judge of races to that ([the bug](../bugs/order-passes-size-that-comes-back.md)).
 
+`edit-says-contended.patch` changes the reason of an edit whose funds came too late for its book ([the bug](../bugs/edit-lacks-funds-that-have-come.md)).
+
 `least-age.patch` gives a retention a least age, and refuses the heaviest keys when young history crowds it. `finds/funded-flood` measures it ([1620](../1620-a-least-age-for-history.md)).
 
 `appeals-by-group-time.patch` counts the latest time of an appeal in group time, and brings it forward. One run showed no gain ([the bug](../bugs/slow-sweeps-appeal-and-collapse.md)).

@@ -187,22 +187,11 @@ impl Exchange {
             }
             Some((Reason::AlreadyFilled, _)) if is_cut => Err(Reason::CancelledFirst),
             None | Some((Reason::InsufficientFunds | Reason::InDoubt, true)) => Ok(()),
-            Some((Reason::InsufficientFunds, false)) if self.has_funds_for(&edit, old) => {
-                Err(Reason::Contended)
-            }
             Some((reason, _)) => Err(reason),
         };
         if let Err(reason) = verdict.and_then(|()| self.place_afresh(party, &edit, old, out)) {
             self.leave_unplaced(party, old, reason, out);
         }
-    }
-
-    /// Its book went by the funds that were free when it came.
-    fn has_funds_for(&self, edit: &Edit, old: Replaced) -> bool {
-        let Order { limit, fee, .. } = edit.order;
-        let limit = Limit { lots: limit.lots.saturating_sub(old.counted), ..limit };
-        let free = self.accounts.balance(self.accounts.key(edit.owner)).free;
-        money::escrow(&self.cx.genesis, &limit, fee.as_ref()) <= free
     }
 
     /// Runs a replacement as an order of its own. Its checks are made again, since it has waited.

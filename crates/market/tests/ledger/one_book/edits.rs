@@ -98,22 +98,6 @@ fn it_counts_what_is_picked_until_its_turn_and_is_answered_once_that_has_settled
 }
 
 #[test]
-fn one_that_cannot_be_placed_again_is_not_told_that_it_lacks_funds_which_have_come() {
-    for (gift, reason) in [(1, Reason::InsufficientFunds), (1_000, Reason::Contended)] {
-        let mut s = delaying((2, 2), DELAY);
-        let old = s.rest(0, sell(100, 10));
-        spend_all_but(&mut s, BASE, 0);
-        let new = edit(&mut s, old, (sell(100, 10), Gtc), Some(Extra::FullSize));
-        s.run_for(50);
-        take(&mut s, Side::Sell, 1);
-        s.act(1, BASE, Action::Transfer { to: account(0), amount: gift });
-        s.act(0, BASE, Action::Reduce { order: new, market: MarketId(0), lots: 9 });
-        assert_eq!(told(&mut s, new), (0, 0, Some(reason)));
-        s.finish();
-    }
-}
-
-#[test]
 fn one_at_full_size_is_placed_only_if_the_funds_that_were_set_aside_cover_what_was_picked() {
     // All of the free balance may be set aside. A lot takes 10 atoms of an ask, and 100 of a bid.
     for side in SIDES {
