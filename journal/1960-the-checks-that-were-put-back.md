@@ -52,7 +52,7 @@ So the test was wrong, and could fail by chance within its hour. It now measures
 
 ## The large model checks
 
-Thirteen of the fourteen pass, with up to 21 million states. `large_lying_partner` had not ended when its time ran out. The ten tests that need older formats' programs pass too.
+All fourteen pass, with up to 21 million states. The ten tests that need older formats' programs pass too.
 
 ## Tests that fail now and then
 
@@ -62,8 +62,8 @@ Thirteen of the fourteen pass, with up to 21 million states. `large_lying_partne
 | The store's test of packing | A stop waited 5 s for the packer, which has idle priority, and then left its draft. Beside six busy threads on one core, the test failed just so before the fix, and passed after it. | A stop no longer waits for that thread. |
 | The assertion that no input misses a block | As [1201](1201-the-checkers-rare-failures.md) had read. | It has a test, which fails with the old line. |
 | The checker's run of seed 3 | A sender's 4.5 s, above. | |
-| The checker's runs on starved cores | | Its suite ran three times on three shared cores, and broke no limit of time. That is too few to show a rate. |
-| The two tests of `succession` | Never traced, and their matching is gone. | Their run passed twice. It was not run 100 times. |
+| The checker's runs on starved cores | | Its suite ran four times on three shared cores, and broke no limit of time. That is too few to show a rate. |
+| The two tests of `succession` | Never traced, and their matching is gone. | Their run passed three times. It was not run 100 times. |
 | Python's watch of old orders | Not traced. | |
 | Old seeds | [Each was run at its commit](bugs/sim-seeds-that-wait-too-long.md). | |
 
