@@ -5,7 +5,7 @@ use super::ProofError::{self, Incomplete};
 use crate::{Evidence, OwnTrade, Signed, Told};
 use harbourline_types::{
     Account, ActionId, Claimed, CloseCause, Fate, FillId, Genesis, Limit, Lots, Millis, Open,
-    OpenOrder, Query, Reading, Record, RecordRef, Step, TapeEntry,
+    OpenOrder, Query, Reading, Record, RecordRef, Side, Step, TapeEntry,
 };
 use std::collections::BTreeMap;
 
@@ -209,14 +209,19 @@ impl<'a> Life<'a> {
     }
 
     /// The same for the fills that are dated at `time` or later. A trade's date may be by the other
-    /// group's clock, a hop after its pick (F2).
+    /// group's clock, a hop after its pick (F2). But a buyer's claim comes before any pick, and the book dates
+    /// what it then takes (D6).
     pub fn picks_of_trades_from(&self, time: Millis) -> Picks {
         let by_fill = self.set_aside(&self.listed_claims());
         let late = self.trades.iter().filter(|trade| trade.value.time >= Some(time));
         let pick = |trade: &Dated<OwnTrade>| {
             let is_first =
                 |pick: &Dated<()>| pick.time < time || !self.is_said_again(pick, trade.at);
-            (trade.value.id.fill, by_fill.get(&trade.value.id.fill).copied().filter(is_first))
+            let pick = match trade.value.side {
+                Side::Buy if trade.value.is_taker => Some(trade.with(())),
+                _ => by_fill.get(&trade.value.id.fill).copied().filter(is_first),
+            };
+            (trade.value.id.fill, pick)
         };
         late.map(pick).collect()
     }

@@ -13,7 +13,7 @@ use crate::saved::{SavedError, evidence, to_text};
 use crate::{Evidence, Form, OwnTrade, Signed, request_in};
 use harbourline_types::{
     Account, Action, ActionId, CloseCause, Fate, FillId, Genesis, Limit, Millis, NetworkId, Record,
-    RecordRef, TapeEntry, TimeInForce, Verifier,
+    RecordRef, TapeEntry, Verifier,
 };
 use life::{Life, Records, opened_for, records_of};
 use serde::{Deserialize, Serialize};
@@ -244,10 +244,9 @@ fn limit(life: &mut Life, places: &mut Vec<RecordRef>) -> Verdict {
     Ok((Detail::Limit(signed.into()), kept))
 }
 
-/// An order that never rests has no use for its expiry once it has been admitted.
 fn expiry_of(signed: &Signed) -> Option<Millis> {
     let Action::Place(order) = &signed.action else { return None };
-    order.expires_at.filter(|_| matches!(order.tif, TimeInForce::Gtc | TimeInForce::PostOnly))
+    order.expires_at
 }
 
 fn cancel(life: &Life, order: ActionId, places: &mut Vec<RecordRef>) -> Verdict {
