@@ -10,4 +10,6 @@
 
 **Cost.** One more read, and a second walk through history, for just these edits.
 
+That left [two holes](edit-never-counts-a-fill-that-settled-first.md), and the read has since been replaced.
+
 **Test.** `test_an_edit_that_it_keeps_out_counts_it_once_it_settles`.

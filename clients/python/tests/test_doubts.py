@@ -1,6 +1,7 @@
 """Every read names the fill that a maker's group cannot decide, though its taker has the answer."""
 
 import asyncio
+import base64
 import re
 import subprocess
 import time
@@ -10,6 +11,7 @@ from decimal import Decimal as D
 from pathlib import Path
 from typing import Any
 
+import aiohttp
 import pytest
 from conftest import Dev, NewTrader, ccxt_config, run, secret
 
@@ -17,6 +19,7 @@ import harbourline as hl
 import harbourline.ccxt.pro
 
 MARKET, BTC, OTHERS = "BTC/EUR", [*range(4)], [*range(4, 12)]
+PLACE = {"type": "place", "market": MARKET}
 
 
 def inject(dev: Dev, peers: list[int], **fault: dict[str, Any]) -> None:
@@ -25,12 +28,15 @@ def inject(dev: Dev, peers: list[int], **fault: dict[str, Any]) -> None:
 
 
 @asynccontextmanager
-async def in_doubt(dev: Dev, maker: hl.Client, taker: hl.Client) -> AsyncIterator[tuple[str]]:
+async def in_doubt(
+    dev: Dev, maker: hl.Client, taker: hl.Client, after: float = 0
+) -> AsyncIterator[tuple[str]]:
     """The taker buys 0.4, and the asks' group is cut off while its certificate is on its way."""
     await taker.fetch_balance()
     inject(dev, OTHERS, delay={"to": BTC, "ms": 1000})
     try:
         bought = await taker.create_order(MARKET, "limit", "buy", "0.4", 1000, time_in_force="IOC")
+        await asyncio.sleep(after)
         inject(dev, BTC, filter={"deaf_to": OTHERS})
         fills = (bought.trades[0].fill,)
         assert (await maker.fetch_balance(["BTC"]))["BTC"].in_doubt == fills
@@ -104,6 +110,35 @@ async def test_an_edit_that_it_keeps_out_counts_it_once_it_settles(
         assert "the old order has ended" in (edit.unplaced or "")
     read = await maker.fetch_order(edit.id)
     assert (read.filled, read.remaining, read.in_doubt) == (D("0.4"), D("0.6"), ())
+
+
+async def test_a_chain_of_edits_counts_a_fill_in_doubt_whenever_it_settles(
+    dev: Dev, trader: NewTrader
+) -> None:
+    maker, taker = await trader(dev.urls[:8]), await trader(dev.urls[4:8])
+    chain = [(await maker.create_order(MARKET, "limit", "sell", 1, 1000)).id]
+
+    async def edit_twice(http: aiohttp.ClientSession) -> None:
+        # Their fences pass after the pick, and before the cut.
+        await asyncio.sleep(0.2)
+        async with asyncio.TaskGroup() as sending:
+            for price in "1100", "1200":
+                edit = {"side": "sell", "size": "1", "price": price, "replaces": chain[-1]}
+                wish = {"owner": maker.account, "actions": [PLACE | edit]}
+                draft = await (await http.post("/v1/prepare", json=wish)).json()
+                signature = maker._key.sign(base64.b64decode(draft["message"]))
+                body = {"request": draft["request"], "signature": signature.hex()}
+                sending.create_task(http.post("/v1/requests", json=body).__aenter__())
+                chain.extend(draft["ids"])
+                await asyncio.sleep(0.05)
+
+    async with aiohttp.ClientSession(dev.urls[0]) as http:
+        editing = asyncio.create_task(edit_twice(http))
+        async with in_doubt(dev, maker, taker, after=0.5):
+            await editing
+    for edit in chain[1:]:
+        read = await maker.fetch_order(edit)
+        assert (read.filled, read.remaining, read.in_doubt) == (D("0.4"), D("0.6"), ())
 
 
 async def test_a_statement_does_not_verify_without_it(

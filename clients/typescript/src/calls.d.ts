@@ -1150,9 +1150,9 @@ export type TakenBack = { order: string,
  */
 wasOpen: boolean, filled: string | null, released: string | null,
 /**
- * The same in steps of its market's size, which needs no market.
+ * The same in steps of its market's size, which needs no market. Null if nothing was open.
  */
-filledLots: number, releasedLots: number,
+filledLots: number | null, releasedLots: number | null,
 /**
  * The order's new size, if it stays open.
  */

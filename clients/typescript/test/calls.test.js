@@ -144,7 +144,8 @@ test("orders are edited, reduced and cancelled, and history lists each as it end
   const placed = await maker.createOrders({ orders: [buy("0.1", "100", { clientId: "b" }), buy("0.1", "110"), buy("0.1", "120"), buy("1000", "50000")] });
   assert.deepEqual(placed.map((it) => it.answer?.status ?? it.error.reason), ["resting", "resting", "resting", "insufficient_funds"]);
   assert.equal((await maker.cancelOrderByClientId({ market, clientId: "b" })).order, placed[0].answer.id);
-  assert.deepEqual((await maker.cancelOrders({ ids: placed.slice(0, 2).map((it) => it.answer.id) })).map((it) => it.answer.wasOpen), [false, true]);
+  const ends = await maker.cancelOrders({ ids: placed.slice(0, 2).map((it) => it.answer.id) });
+  assert.deepEqual(ends.map((it) => pick(it.answer, "wasOpen", "filledLots")), [[false, null], [true, 0]]);
   const mixed = await maker.batch({ actions: [{ cancelOrder: { id: placed[2].answer.id } }, { createOrder: sell("0.1", "70000") }, { transfer: { asset: "EUR", amount: "1", to: taker.account, memo: "=A1 <b>" } }] });
   assert.deepEqual(mixed.map((it) => it.answer.kind), ["takenBack", "placed", "transferred"]);
   assert.equal((await taker.fetchHistory({ asset: "EUR", limit: 1 })).changes[0].transfers[0].memo, "=A1 <b>");

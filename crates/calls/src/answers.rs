@@ -108,9 +108,9 @@ shown! {
         pub was_open: bool,
         pub filled: Option<String>,
         pub released: Option<String>,
-        /// The same in steps of its market's size, which needs no market.
-        pub filled_lots: u64,
-        pub released_lots: u64,
+        /// The same in steps of its market's size, which needs no market. Null if nothing was open.
+        pub filled_lots: Option<u64>,
+        pub released_lots: Option<u64>,
         /// The order's new size, if it stays open.
         pub amount: Option<String>,
     }
@@ -351,8 +351,7 @@ impl Context {
         }
         let units = market.and_then(|it| self.units(it).ok());
         let [filled, released, amount] = lots.map(|it| Some(units.as_ref()?.size.format(it?)));
-        let (order, [filled_lots, released_lots, _]) =
-            (order.to_string(), lots.map(|it| it.unwrap_or(0)));
+        let (order, [filled_lots, released_lots, _]) = (order.to_string(), lots);
         Answer::TakenBack(TakenBack {
             answered,
             order,
@@ -386,12 +385,19 @@ impl Context {
             self.doubt_markets();
         }
         let size = |lots| Some(units?.size.format(lots));
+        // An edit that was placed too small counts what others took of it, but lists none of that (D12).
+        let listed = facts.trades.iter().fold(0, |sum, it| it.lots.saturating_add(sum));
+        let made = if facts.is_paged() { 0 } else { order.filled.saturating_sub(listed) };
         let value = match (facts.totals, units) {
             (Some(totals), Some(units)) => u128::from(totals.cost / units.pair.tick),
-            _ => value_of(&facts.trades),
+            _ => {
+                value_of(&facts.trades)
+                    + u128::from(made) * limit.map_or(0, |it| u128::from(it.price))
+            }
         };
         let fee =
             facts.totals.map(|it| it.fee).or_else(|| facts.trades.iter().map(|it| it.fee).sum());
+        let fee = fee.filter(|_| made == 0 || broker_fee.is_none());
         let fee = fee.zip(units.zip(limit)).map(|(fee, (units, limit))| {
             self.money(answer.id.group, units.paid(limit.side).format(fee))
         });

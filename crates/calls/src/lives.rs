@@ -15,7 +15,7 @@ use crate::units::value_of;
 use harbourline_client::{AccountCommit, Error, SettledTrade, Signed, Unserved};
 use harbourline_types::{
     self as types, Action, ActionId, CloseCause, Escrowed, Genesis, GroupId, Height, Limit, Lots,
-    Millis, OrderDetail, Reason, Record, RecordRef,
+    Millis, OrderDetail, Reason, Record, RecordRef, Replaced,
 };
 use std::collections::{HashMap, VecDeque};
 
@@ -265,26 +265,32 @@ impl Walk {
     }
 }
 
-/// What `order` has traded since the record at `start`, and the fills in doubt that this leaves out.
-async fn traded_after(
-    cx: &Context,
-    order: ActionId,
-    start: RecordRef,
-) -> Result<(Lots, Vec<types::FillId>)> {
-    let head = cx.client.balance(order.group, cx.account()?).await?;
-    let (mut lots, mut has_closed) = (0, false);
-    let add = |commit: &AccountCommit| {
-        let trades = commit.trades(&cx.genesis).into_iter();
-        let late = trades.filter(|(at, it)| *at > start && it.order == order);
-        lots += late.map(|it| it.1.lots).sum::<Lots>();
-        has_closed |=
-            commit.records().any(|it| matches!(&it.1, Record::Closed(it) if it.order == order));
-        Ok(commit.change.previous >= start.height)
+/// What a replaced order and those before it have traded, and the fills in doubt that this leaves out. What its
+/// edit was told is only the least that it can be.
+async fn count_of(cx: &Context, old: Replaced) -> Result<(Lots, Vec<types::FillId>)> {
+    let (id, asset) = (old.order, old.order.group);
+    let (head, mut lives) = (cx.client.balance(asset, cx.account()?).await?, Lives::new(asset));
+    let note = |commit: &AccountCommit| {
+        lives.note(&cx.genesis, commit, false, |other| other != id);
+        Ok(lives.all.get(&id).is_none_or(|it| it.close.is_none() && !it.has_start()))
     };
-    match crate::base_start::walk(cx, (order.group, head.value.height), add).await? {
-        Some(cut) => Err(Error::from(cut).into()),
-        None => Ok((lots, if has_closed { Vec::new() } else { head.in_doubt() })),
+    let cut = crate::base_start::walk(cx, (asset, head.value.height), note).await?;
+    let mut life = lives.all.remove(&id).unwrap_or_default();
+    if let Some(cut) = cut.filter(|_| head.in_doubt().is_empty()) {
+        return Err(Error::from(cut).into());
     }
+    // If its own count was in doubt, it was answered as it closed.
+    if life.last_listed.is_some() {
+        Box::pin(life.complete(cx, id)).await?;
+    }
+    let earlier = life.counted.unwrap_or(old.counted.saturating_sub(old.filled));
+    Ok(match life.close {
+        Some((filled, _)) => (earlier + filled, life.count_in_doubt),
+        None => {
+            let traded: Lots = life.trades.iter().map(|it| it.trade.lots).sum();
+            (earlier + traded.max(old.filled), head.in_doubt())
+        }
+    })
 }
 
 impl From<OrderDetail> for Life {
@@ -395,17 +401,17 @@ impl Life {
                 _ => cx.client.record(at).await?.value,
             }
         {
-            self.counted = effects.replaced.map(|it| it.counted);
-            // An edit that such fills have kept out of the book is answered before they end.
-            let is_kept_out = self.reason == Some(Reason::Contended)
-                || self.receipt.as_ref().is_some_and(|it| it.0.amount == 0);
+            // An edit that undecided fills have kept out of the book is answered before they end.
+            let is_kept_out = self
+                .reason
+                .is_some_and(|reason| reason == Reason::Contended || self.filled_at_once.is_some());
             let counts = self.signed.as_ref().is_some_and(|it| !it.is_full_size);
-            if let Some(old) =
-                effects.replaced.filter(|it| it.reserved > 0 && is_kept_out && counts)
-            {
-                let (late, in_doubt) = traded_after(cx, old.order, at).await?;
-                self.counted = Some(old.counted + late);
-                self.count_in_doubt = if late < old.reserved { in_doubt } else { Vec::new() };
+            match effects.replaced {
+                Some(old) if old.reserved > 0 && is_kept_out && counts => {
+                    let (counted, in_doubt) = count_of(cx, old).await?;
+                    (self.counted, self.count_in_doubt) = (Some(counted), in_doubt);
+                }
+                old => self.counted = old.map(|it| it.counted),
             }
         }
         Ok(())

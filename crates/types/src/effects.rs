@@ -39,7 +39,8 @@ pub struct Replaced {
     pub order: ActionId,
     pub filled: Lots,
     /// Held by fills that had yet to settle. They follow their course. Since rules 5 that is counted
-    /// for nothing, and the new order is then not placed.
+    /// for nothing, and the new order then does not stay. Since rules 8 it includes what such fills
+    /// held of the earlier orders that it counts.
     pub reserved: Lots,
     /// What was taken off the new order's signed size.
     pub counted: Lots,

@@ -58,8 +58,8 @@ class Answer2(TypedDict):
     wasOpen: bool
     filled: str | None
     released: str | None
-    filledLots: int
-    releasedLots: int
+    filledLots: int | None
+    releasedLots: int | None
     amount: str | None
     id: str
     asset: str
@@ -742,8 +742,8 @@ class TakenBack(TypedDict):
     wasOpen: bool
     filled: str | None
     released: str | None
-    filledLots: int
-    releasedLots: int
+    filledLots: int | None
+    releasedLots: int | None
     amount: str | None
     id: str
     asset: str

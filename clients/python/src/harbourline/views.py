@@ -101,7 +101,7 @@ def placed(it: calls.Placed) -> Order:
         cost = number(it["cost"] or "0")
         totals = Totals(it["tradeCount"], cost, number(fee["amount"]), fee["asset"])
     status, left = _STATUS.get(it["status"], "canceled"), _EXACT.subtract(amount, filled)
-    if replaced and it["unplaced"]:
+    if replaced and (it["unplaced"] or it["reason"] == "contended"):
         left = _EXACT.subtract(left, replaced.in_flight)
     return Order(
         it["id"],
@@ -181,9 +181,10 @@ def bare_order(it: calls.BareOrder) -> BareOrder:
 
 
 def cancellation(it: calls.TakenBack) -> Cancellation:
-    if not it["wasOpen"]:
+    filled, released = it["filledLots"], it["releasedLots"]
+    if filled is None or released is None:
         raise OrderNotFound(f"{it['order']} is not an open order; it may have filled")
-    return Cancellation(it["order"], it["filledLots"], it["releasedLots"], it["time"])
+    return Cancellation(it["order"], filled, released, it["time"])
 
 
 def taken_back(it: calls.TakenBack) -> Reduction | Cancellation:

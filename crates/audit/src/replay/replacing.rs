@@ -14,6 +14,8 @@ pub(super) struct Vacated {
     market: MarketId,
     /// What the orders before it had taken off its size.
     earlier: Lots,
+    /// What its answer said that they might yet trade.
+    in_doubt: Lots,
     filled: Lots,
     reserved: Lots,
 }
@@ -21,7 +23,10 @@ pub(super) struct Vacated {
 impl Vacated {
     pub fn of(order: &Order) -> Vacated {
         let (part, earlier) = (&order.parts[0], order.replaced.as_ref().map_or(0, |it| it.counted));
-        Vacated { market: part.limit.market, earlier, filled: part.filled, reserved: part.reserved }
+        let in_doubt =
+            order.replaced.as_ref().filter(|_| order.is_short).map_or(0, |it| it.reserved);
+        let (market, filled, reserved) = (part.limit.market, part.filled, part.reserved);
+        Vacated { market, earlier, in_doubt, filled, reserved }
     }
 }
 
@@ -44,9 +49,11 @@ impl Replay {
         let vacated = new.replaces.and_then(|old| self.vacated.remove_entry(&old));
         let (order, vacated) = vacated
             .ok_or_else(|| fault!(Signed, "{id} does not replace the order that it names"))?;
-        let Vacated { market, earlier, filled, reserved } =
+        let Vacated { market, earlier, in_doubt, filled, reserved } =
             self.orders.get(&order).map_or(vacated, Vacated::of);
         let counts = signed.stamp.is_some() && !signed.full_size && market == new.limit.market;
+        let reserved =
+            reserved + if counts && self.rules.has(Rule::OneLine) { in_doubt } else { 0 };
         let counts_picks = !waits || self.has_one_book() && receipt.amount > 0;
         let mut counted =
             if counts { earlier + filled + reserved * Lots::from(counts_picks) } else { 0 };
@@ -77,7 +84,9 @@ impl Replay {
 
     /// What an order that is closing has traded, with those before it.
     fn count_of(&self, order: ActionId) -> Option<Replaced> {
-        let Vacated { earlier, filled, reserved, .. } = Vacated::of(self.orders.get(&order)?);
+        let Vacated { earlier, in_doubt, filled, reserved, .. } =
+            Vacated::of(self.orders.get(&order)?);
+        let reserved = reserved + if self.rules.has(Rule::OneLine) { in_doubt } else { 0 };
         Some(Replaced { order, filled, reserved, counted: earlier + filled })
     }
 

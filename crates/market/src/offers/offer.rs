@@ -151,6 +151,8 @@ pub struct Activity {
     pub closing: Option<CloseCause>,
     /// What the orders that it replaced took off its signed size (O3).
     pub counted: Lots,
+    /// What its answer said that they may yet trade besides (D12). It ends with such an answer.
+    pub count_in_doubt: Lots,
     /// In escrow besides its cost, until it ends (O13).
     pub bond: Atoms,
     /// Where history stood when it went to its book, if a stop came between that and its receipt (D12).
@@ -169,6 +171,7 @@ const UNTOUCHED: Activity = Activity {
     completed: None,
     closing: None,
     counted: 0,
+    count_in_doubt: 0,
     bond: 0,
     entered: None,
 };

@@ -136,6 +136,7 @@ impl Exchange {
     /// Answers an order, unless it has its answer. If it rests untouched and its receipt is of this
     /// commit, that receipt says all there is to say. One that others have taken, or an edit that has
     /// waited for its count, is answered as of when it came to rest, even if it has closed since.
+    /// But one that was placed too small is answered as it ends, with all that it has traded (D12).
     pub(crate) fn complete_order(
         &mut self,
         slot: Slot,
@@ -143,6 +144,7 @@ impl Exchange {
         reason: Option<Reason>,
         out: &mut Output,
     ) {
+        let count = self.count_before(&self.offers[slot]);
         let Some(Arrival { mut fills, made, effects, is_ruled, failure, .. }) =
             self.trading.arrivals.0.remove(&slot).map(|arrival| *arrival)
         else {
@@ -150,10 +152,12 @@ impl Exchange {
         };
         let (party @ Party { order: id, owner }, offer) = (self.party(slot), &self.offers[slot]);
         let (receipt, filled) = (offer.receipt.record(self.cx.group), offer.activity().filled);
-        let (filled, counted) = (filled - made, effects.replaced.map(|old| old.counted));
+        let (made, reason) =
+            if effects.is_short { (0, reason.or(failure)) } else { (made, reason) };
+        let (filled, is_short) = (filled - made, effects.is_short);
         let has_rested = made > 0
             || is_ruled
-                && !effects.is_short
+                && !is_short
                 && failure.is_none_or(|failure| reason != Some(failure))
                 && !offer.flags.never_rests()
                 && offer.activity().counted > 0;
@@ -172,13 +176,15 @@ impl Exchange {
                 Some(out.push(Record::Completed(completed)).into())
             }
         };
-        counted.into_iter().for_each(|lots| self.trading.edits.recount(&(&id).into(), lots));
+        if is_short {
+            self.trading.edits.recount(&(&id).into(), count);
+        }
         self.offers.update(slot, |offer| {
             offer.flags.answer();
             if completed.is_some() {
                 let activity = offer.activity_mut();
-                (activity.completed, activity.counted) =
-                    (completed, counted.unwrap_or(activity.counted));
+                activity.completed = completed;
+                (activity.counted, activity.count_in_doubt) = (count.traded, count.in_doubt);
             }
         });
     }

@@ -3,11 +3,14 @@
 //! A book sizes an edit by what it has picked, so that no order falls between the two offers. But picks
 //! can come back. So an edit is answered only once no fill holds the orders before it, and its answer counts
 //! what they have traded. If that is less than its book counted, it has been placed too small, and it ends.
+//!
+//! It does not wait for a fill in doubt. So a count has two parts, what has traded and what still may, and both
+//! pass down a chain of edits. No edit stays in the book unless the second is 0.
 
 use crate::exchange::Exchange;
 use crate::offers::{Offer, Slot};
 use crate::tables::Key;
-use harbourline_types::{CloseCause, Output, Reason, Replaced};
+use harbourline_types::{ActionId, CloseCause, Lots, Output, Reason, Replaced};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -21,16 +24,39 @@ impl Heirs {
     }
 }
 
+/// What the orders before an order have traded, and what undecided fills may add to that.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Count {
+    pub traded: Lots,
+    pub in_doubt: Lots,
+}
+
+impl Count {
+    /// What an edit of `order` is told, if that has `filled` so much and has so much `reserved`.
+    pub fn with(self, order: ActionId, (filled, reserved): (Lots, Lots), counts: bool) -> Replaced {
+        let (counted, in_doubt) =
+            if counts { (self.traded + filled, self.in_doubt) } else { (0, 0) };
+        Replaced { order, filled, reserved: reserved + in_doubt, counted }
+    }
+}
+
 impl Exchange {
+    /// An order's row keeps its book's count until it is answered, though it may have learnt the true one.
+    pub(super) fn count_before(&self, order: &Offer) -> Count {
+        let arrival = self.offers.find(&order.key).and_then(|slot| self.trading.arrivals.get(slot));
+        match arrival.and_then(|it| it.effects.replaced.filter(|_| it.effects.is_short)) {
+            Some(learnt) => Count { traded: learnt.counted, in_doubt: learnt.reserved },
+            None => Count {
+                traded: order.activity().counted,
+                in_doubt: order.activity().count_in_doubt,
+            },
+        }
+    }
+
     /// What a closed order has traded, as the edit that replaced it tells that.
     pub(super) fn count_of(&self, old: &Offer, counts: bool) -> Replaced {
         let (order, activity) = (old.key.id(self.cx.group), old.activity());
-        // Its row keeps its book's count until it is answered, though it may have learnt the true one.
-        let arrival = self.offers.find(&old.key).and_then(|slot| self.trading.arrivals.get(slot));
-        let learnt = arrival.filter(|it| !it.awaits_count).and_then(|it| it.effects.replaced);
-        let earlier = learnt.map_or(activity.counted, |it| it.counted);
-        let counted = if counts { earlier + activity.filled } else { 0 };
-        Replaced { order, filled: activity.filled, reserved: activity.reserved, counted }
+        self.count_before(old).with(order, (activity.filled, activity.reserved), counts)
     }
 
     /// Whether an order's own answer waits for the order that it has replaced.

@@ -6,6 +6,7 @@ use crate::accounts::AccountNo;
 use crate::bounds::ENDS;
 use crate::stops::Placed;
 use crate::tables::{Key, Lookup, Mark};
+use crate::trading::counting::Count;
 use crate::trading::errands::EntryId;
 use crate::trading::{Follower, Manner};
 use harbourline_types::{
@@ -75,7 +76,7 @@ pub struct Vacated {
     /// It counts only the orders before that one.
     pub old: Replaced,
     /// What those have traded, which is less than that count if their picks have come back.
-    pub earlier: Lots,
+    pub earlier: Count,
     pub bond: Atoms,
     /// Its lots that no fill held here. The book may have picked them all the same, for a fill that has failed.
     pub free: Lots,
@@ -184,7 +185,7 @@ impl Edits {
     }
 
     /// Tells the replacements of `old` what the orders before that one have turned out to trade.
-    pub fn recount(&mut self, old: &Key, earlier: Lots) {
+    pub fn recount(&mut self, old: &Key, earlier: Count) {
         for id in self.by_old.get(old).into_iter().flatten() {
             let vacated = self.waiting.get_mut(id).and_then(|edit| edit.vacated.as_mut());
             vacated.into_iter().for_each(|vacated| vacated.earlier = earlier);

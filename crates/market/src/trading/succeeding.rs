@@ -31,8 +31,8 @@ impl Exchange {
         let old = Replaced { order: offer.key.id(self.cx.group), filled, reserved, counted };
         let keeps_bond = reserved > 0 || self.awaits_count(slot);
         let freed = self.escrow_above_reserved(slot) + if keeps_bond { 0 } else { bond };
-        let free = offer.unreserved();
-        self.trading.edits.vacate(&id, Vacated { old, earlier: counted, bond, free });
+        let (free, earlier) = (offer.unreserved(), self.count_before(offer));
+        self.trading.edits.vacate(&id, Vacated { old, earlier, bond, free });
         self.close_order(slot, CloseCause::Replaced, out);
         self.trading.edits.pass_on(&id, freed);
     }
@@ -45,8 +45,7 @@ impl Exchange {
         }
         let ended = self.actions.recall(self.cx.now, &edit.old);
         let filled = ended.map_or(old.filled + old.reserved, |ended| ended.filled);
-        let counted = if edit.counts_picks { earlier + filled } else { 0 };
-        Some(Replaced { filled, reserved: 0, counted, ..old })
+        Some(earlier.with(old.order, (filled, 0), edit.counts_picks))
     }
 
     /// Takes up a replacement again, as the running action. Its promise is over.

@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 const SIDES: [Side; 2] = [Side::Sell, Side::Buy];
 
 /// An offer so many ticks behind 100 on its side, or across it if that is negative.
-fn quote(side: Side, behind: i64, lots: Lots) -> Limit {
+pub(super) fn quote(side: Side, behind: i64, lots: Lots) -> Limit {
     let price = if side == Side::Sell { 100 + behind } else { 100 - behind };
     on_side(side, sell(price as Ticks, lots))
 }
 
-fn edit(
+pub(super) fn edit(
     s: &mut Script,
     old: ActionId,
     (limit, tif): (Limit, TimeInForce),
@@ -26,12 +26,12 @@ fn edit(
 }
 
 /// Trader 1 takes so many lots of the offers on `side`.
-fn take(s: &mut Script, side: Side, lots: Lots) -> ActionId {
+pub(super) fn take(s: &mut Script, side: Side, lots: Lots) -> ActionId {
     s.place(1, quote(side.opposite(), -20, lots), Ioc)
 }
 
 /// What an order filled, what rested, and why no more did.
-fn told(s: &mut Script, id: ActionId) -> (Lots, Lots, Option<Reason>) {
+pub(super) fn told(s: &mut Script, id: ActionId) -> (Lots, Lots, Option<Reason>) {
     match s.answer(id) {
         Record::Escrowed(receipt) => (0, receipt.offer.unwrap().lots, None),
         Record::Completed(done) => (done.filled, done.resting, done.reason),
@@ -39,7 +39,7 @@ fn told(s: &mut Script, id: ActionId) -> (Lots, Lots, Option<Reason>) {
     }
 }
 
-fn replaced(s: &Script, id: ActionId) -> Option<Replaced> {
+pub(super) fn replaced(s: &Script, id: ActionId) -> Option<Replaced> {
     s.records(id.group).find_map(|record| match record {
         Record::Effects(effects) if effects.id == id => effects.replaced,
         _ => None,
@@ -54,7 +54,7 @@ fn spend_all_but(s: &mut Script, group: GroupId, keep: Atoms) {
 }
 
 /// All that trader 0 has on offer on `side`, found by taking it.
-fn on_offer(s: &mut Script, side: Side) -> Lots {
+pub(super) fn on_offer(s: &mut Script, side: Side) -> Lots {
     let taker = take(s, side, 1_000);
     s.outcome(taker).unwrap_or(0)
 }

@@ -3,6 +3,7 @@
 mod alone;
 mod answers;
 mod client;
+mod counts;
 mod doctored;
 mod edits;
 mod expiry;
@@ -12,6 +13,7 @@ mod instant;
 mod interplay;
 mod keeping;
 mod lapses;
+mod late_trades;
 mod line;
 mod own_offers;
 mod races;
