@@ -298,14 +298,20 @@ impl NewOrder {
         let first = match &answer.record {
             types::Record::Duplicate(it) => {
                 let holder = cx.client.holding_duplicate(answer);
-                let first = holder.first_answer(it.first, it.fate.clone()).await;
-                first.map_err(|_| Error::Unresolved(it.first))?
+                match holder.first_answer(it.first, it.fate.clone()).await {
+                    Ok(first) => first,
+                    Err(Error::Refused { answer, .. }) => *answer,
+                    Err(_) => return Err(Error::Unresolved(it.first)),
+                }
             }
             // This try failed, and the client has itself waited for the earlier one.
             _ => (**answer).clone(),
         };
         match first.facts.signed.as_ref().map(|it| &it.action) {
-            Some(Action::Place(order)) if is_same(order) => Ok(first),
+            Some(Action::Place(order)) if is_same(order) => match first.refusal() {
+                Some(reason) => Err(Error::Refused { reason, answer: first.into() }),
+                None => Ok(first),
+            },
             Some(_) => Err(error),
             None => Err(Error::Delayed { id: first.id, delay: harbourline_client::Delay::Pruned }),
         }

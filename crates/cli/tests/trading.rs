@@ -443,7 +443,9 @@ fn a_repeat_gets_the_first_answer_although_the_first_try_has_changed_what_it_nam
     };
     let ask = "sell BTC/EUR 1 60000 --tif post-only --client-id a";
     let placed = twice("alice", format!("{ask} --expires-in 1h"));
-    dev.fails("alice", ask, "has this client id");
+    for other in ["", " --expires-in 10s", " --expires-in 2h"] {
+        dev.fails("alice", &format!("{ask}{other}"), "has this client id");
+    }
     dev.text("bob", "buy BTC/EUR 0.4 60000 --tif ioc");
     let edited = twice("alice", format!("edit {placed} --price 60100 --client-id b"));
     let replaced =
@@ -454,6 +456,16 @@ fn a_repeat_gets_the_first_answer_although_the_first_try_has_changed_what_it_nam
     dev.fails("alice", &format!("edit {placed} --price 60300 --client-id f"), "refused");
     dev.has("bob", "BTC", "101.00000000", "0.00000000");
     assert_eq!(dev.open_orders("alice"), 0);
+}
+
+#[test]
+#[should_panic(expected = "taken for a repeat")]
+fn known_issue_a_slightly_other_lifetime_passes_for_a_repeat() {
+    let dev = Dev::start();
+    let ask = "sell BTC/EUR 1 60000 --client-id a --expires-in";
+    dev.id("alice", &format!("{ask} 60s"));
+    let again = dev.output("alice", &format!("{ask} 70s"));
+    assert!(!again.status.success(), "taken for a repeat");
 }
 
 #[test]

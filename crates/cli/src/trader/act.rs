@@ -12,8 +12,8 @@ use harbourline_client::pricing::{self, MarketOrder, Quantity, Unpriced};
 use harbourline_client::{Answer, Client, Delay, Edit, Effect, Error, Options, admitting_group};
 use harbourline_console::eprintln;
 use harbourline_types::{
-    Account, Action, ActionId, ClientId, Fee, GroupId, Limit, MarketId, Memo, NamedOrder, Order,
-    Reason, Side, SweepLeg, TimeInForce, limits,
+    Account, Action, ActionId, ClientId, Fee, GroupId, Limit, MarketId, Memo, Millis, NamedOrder,
+    Order, Reason, Side, SweepLeg, TimeInForce, limits,
 };
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -318,7 +318,7 @@ impl Place {
         let unpriced = order(terms.limit(pair, None)?);
         let cost = if let Quantity::Cost(cost) = quantity { Some(cost) } else { None };
         // A first try was priced by the book as it then stood.
-        let rebuild = |first: &Action| {
+        let rebuild = |_, first: &Action| {
             let is_same = |it| pricing::is_same_market_order(it, &unpriced, pair, cost);
             matches!(first, Action::Place(it) if is_same(it)).then(|| first.clone())
         };
@@ -369,9 +369,17 @@ impl Place {
         };
         // An expiry is typed as a duration, and the old order's terms may be known no longer.
         let lacks_old = replaces.is_some() && old.is_none();
-        let rebuild = |first: &Action| {
+        let rebuild = |id: ActionId, first: &Action| {
             let Action::Place(first) = first else { return None };
-            let expires_at = if expires_at.is_some() { Some(first.expires_at?) } else { None };
+            let signed = id.admit_by.saturating_sub(genesis.timings.admit_window_ms)..=id.admit_by;
+            let has = |lifetime: Duration, end: &Millis| {
+                end.checked_sub(lifetime.as_millis() as Millis)
+                    .is_some_and(|it| signed.contains(&it))
+            };
+            let expires_at = match self.expires_in {
+                Some(lifetime) => Some(first.expires_at.filter(|end| has(lifetime, end))?),
+                None => None,
+            };
             let is_namesake =
                 genesis.market_name(first.limit.market) == genesis.market_name(market);
             let limit = limit_in(if is_namesake { first.limit.market } else { market }).ok()?;
@@ -444,7 +452,7 @@ impl EditOrder {
             let lots = self.size.as_ref().map(|size| scales.size.parse(size)).transpose()?;
             anyhow::Ok(Edit { price, lots }.to(self.order, same))
         };
-        let rebuild = |first: &Action| match first {
+        let rebuild = |_, first: &Action| match first {
             Action::Place(first) => change(first.clone()).ok().map(Action::Place),
             _ => None,
         };
@@ -510,7 +518,7 @@ impl Take {
             let limit = Limit { lots: genesis.scales(market).size.parse(&self.size)?, ..limit };
             anyhow::Ok(Action::Take { limit, offer: self.offer, fee: self.fee.fee() })
         };
-        let rebuild = |first: &Action| match *first {
+        let rebuild = |_, first: &Action| match *first {
             Action::Take { limit, .. } => take(limit).ok(),
             _ => None,
         };

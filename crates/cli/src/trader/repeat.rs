@@ -9,9 +9,9 @@ use harbourline_types::{
 };
 use tokio::task::JoinSet;
 
-/// What a command would sign if it took all that was not typed from this action. `None` if it can
+/// What a command would sign if it took all that was not typed from this action, which has that id. `None` if it can
 /// sign nothing of that kind.
-pub type Rebuild<'a> = &'a dyn Fn(&Action) -> Option<Action>;
+pub type Rebuild<'a> = &'a dyn Fn(ActionId, &Action) -> Option<Action>;
 
 /// One run of a command.
 pub struct Try<'a> {
@@ -100,7 +100,7 @@ impl Try<'_> {
             Err(_) => None,
         };
         if let Some(action) = signed.map(|signed| &signed.action) {
-            return match rebuild(action).filter(|it| it == action) {
+            return match rebuild(first, action).filter(|it| it == action) {
                 // Its size is the first try's, so the ledger must say whether that kept the old one too.
                 Some(edit) if self.options.kept_size => {
                     self.client.act(&self.trader, edit, self.options).await
@@ -121,11 +121,13 @@ impl Try<'_> {
             });
         };
         let as_it_is = Edit::default().of(&open);
-        let Some(action) = rebuild(&Action::Place(as_it_is.clone())) else { return different };
+        let Some(action) = rebuild(first, &Action::Place(as_it_is.clone())) else {
+            return different;
+        };
         // Its size may have been reduced since. If this try takes that size over, a mismatch shows nothing.
         let larger = Edit { price: None, lots: Some(as_it_is.limit.lots.saturating_add(1)) };
         let takes_size =
-            rebuild(&Action::Place(larger.to(first, as_it_is))).as_ref() != Some(&action);
+            rebuild(first, &Action::Place(larger.to(first, as_it_is))).as_ref() != Some(&action);
         let may_be_it = takes_size && action.limits().all(|it| it.price == open.open.limit.price);
         match self.client.act(&self.trader, action, self.options).await {
             Err(Error::ClientIdUsed { .. }) if may_be_it => {

@@ -66,7 +66,12 @@ impl Client {
         mut result: Result<Answer, Error>,
     ) -> Result<Answer, Error> {
         let Some(id) = action.taken_back() else { return result };
-        if let Err(Error::RanAs { first, .. }) = result {
+        // That first try may be an edit that has left its old offer in place (D12).
+        let mut named = vec![id];
+        while let Err(Error::RanAs { first, .. }) = result
+            && !named.contains(&first)
+        {
+            named.push(first);
             let options = Options { client_id: None, first_tried: None, ..options };
             result = self.act_in_time(trader, action.taking_back(first), options).await;
         }
