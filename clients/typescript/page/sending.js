@@ -234,9 +234,13 @@ export async function showOutbox(client, network, lifetime) {
  * @param {Scene} scene
  */
 export function announceFills({ client, market, signal }) {
-  const announce = (/** @type {Trade} */ { id, order, role, side, amount, price, place }) => {
+  /** @type {string | undefined} */
+  let after;
+  const announce = (/** @type {Trade} */ { id, order, role, side, amount, price, place, cursor }) => {
+    after = cursor ?? after;
     const text = `You ${side === "buy" ? "bought" : "sold"} ${figure(amount)} ${market.base} at ${figure(price)} ${market.quote}.`;
     if (role === "maker" || rested.get(order)?.includes(id) === false) notify("Your order has traded", { tone: "done", text, place }, id);
   };
-  persist(signal, () => follow(signal, client.watchMyTrades({ market: market.name }), announce), () => {});
+  const noteEnd = (/** @type {any} */ { code, resume }) => (after = code === "not_kept" ? undefined : (resume ?? after));
+  persist(signal, () => follow(signal, client.watchMyTrades({ market: market.name, after }), announce), noteEnd);
 }

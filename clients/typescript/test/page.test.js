@@ -173,6 +173,22 @@ test("after a lost answer and a reload the page says what became of the order, a
   assert.equal(await tradesOf(client), 2);
 });
 
+test("a fill in an outage gets its notice afterwards", async (context) => {
+  const alice = await quote(context);
+  const link = await relay(context, net.urls[1]);
+  const { page } = await customer(context, { brokers: [link.url] });
+  await place(page, "buy", "0.01", "60000");
+  await notice(page, "went into the book");
+  // This stream begins later than the page's, and so fails no sooner.
+  const stream = (await clientOf(context, net, net.secret("bob"), { brokers: [link.url] })).watchMyTrades({ market });
+  await stream.ready;
+  link.cut.down = true;
+  await alice.createOrder({ market, side: "sell", amount: "0.01", price: "60000" });
+  await assert.rejects(stream.next(), { code: "unavailable" });
+  link.mend();
+  await notice(page, "You bought 0.010 BTC at 60,000");
+});
+
 test("while a group is down the page says so, cancels elsewhere, and follows an order to its end", async (context) => {
   await quote(context);
   const { page, client } = await customer(context, { brokers: net.urls.slice(1, 4) });
