@@ -9,6 +9,7 @@ They are records, and no test runs them. They import the testers' harness, `lib`
 - `spare-killed-after-a-pause` prints figures for [1760](../../1760-coming-back-under-load.md), and gives no verdict.
 - `record8_*.py` are a rough load and checker, and give no verdict.
 - `record9-check` and `record9_*.py` record every kind of request under faults, and judge the record by format 8's rules. [A second reader](../../1841-a-second-reading-of-the-recorded-load.md) has judged their excuses.
+- `record10-check` and `record10_*` succeed them, and add FIX, JavaScript and the page. They have had [a second reading](../../2041-a-second-reading-of-the-last-checker.md) too.
 
 ## What a second reader found in the judge of `record7-check`
 
