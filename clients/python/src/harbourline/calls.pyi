@@ -341,7 +341,7 @@ class Intent(TypedDict):
     clientId: str | None
     text: str
 
-IntentKind: TypeAlias = Literal["order", "transfer", "cancel", "setting"]
+IntentKind: TypeAlias = Literal["order", "transfer", "cancel", "setting", "question"]
 
 class LastTrade(TypedDict):
     trade: PublicTrade | None
