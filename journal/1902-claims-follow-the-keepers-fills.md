@@ -43,3 +43,18 @@ A fill that comes back short with no fault, as [beside a failing sweep](bugs/fai
 An ioc can still [find nothing while lots are out](bugs/order-passes-size-that-comes-back.md).
 
 If the two groups are cut apart and both reach the panel, each appeals both fills, and the panel could decide them differently. That is reasoned: the judge's races have no panel.
+
+## The judge on fresh races
+
+These have the audit on, and no excuse. They ran on this change and on the few small ones after it.
+
+| Kind | Races | With no explanation | With an edit that is `contended` |
+|---|---|---|---|
+| Plain | 10,000 | 0 | 12 |
+| With sweeps that fail | 5,000 | 0 | 9 |
+| With sweeps that fill | 10,000 | 0 | 16 |
+| With switches and quotes | 10,000 | 0 | 7 |
+| With a cut or a pause | 55,000 | [1](bugs/bid-on-its-way-pays-its-limit.md) | Not judged |
+| With trips of up to 4 s | 10,000 | 0 | Not judged |
+
+The last kind is new. It stands in for the surge in which [two iocs got a worse price](1460-the-outside-check-of-format-7.md#what-the-checker-counts-and-does-not-fail). That run was not traced, and this kind was not run on the older code.
