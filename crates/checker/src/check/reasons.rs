@@ -5,8 +5,11 @@ use super::view::{Act, View};
 use super::{Tally, require};
 use crate::evidence::Certified;
 use crate::log::Change;
-use crate::wire::{Action, Cause, Id, Limit, Reason, Record, Tif};
+use crate::wire::{Action, Cause, Id, Limit, Reason, Record, Side, Tif};
 use std::collections::HashMap;
+
+/// A round trip counts for no more than a fill's deadline, or this if that is less (D14).
+const LEAST_TRIP_CAP_MS: u64 = 1_001;
 
 pub fn are_true(view: &View, tally: &mut Tally) {
     for (id, act) in &view.acts {
@@ -45,7 +48,13 @@ fn explains(
     let order = if let Action::Place(order) = act.action { Some(order) } else { None };
     let old = || view.acts.get(&order?.replaces?);
     Some(match reason {
-        Reason::Expired => view.has_expired(id, order?, answer.time),
+        Reason::Expired => {
+            // An ask must outlast a round trip from its arrival, and no record says how long that was (D14).
+            let is_new_ask = order?.limit.side == Side::Sell && act.receipt().is_none();
+            let trip = view.genesis.timings.fill_deadline_ms.max(LEAST_TRIP_CAP_MS);
+            view.has_expired(id, order?, answer.time)
+                || is_new_ask && order?.expires_at.is_some_and(|it| it <= answer.time + trip)
+        }
         Reason::CancelledFirst => view.acts.values().any(|it| takes_back(it, id)),
         Reason::WouldTake => has_rival(view, act, answer),
         Reason::AlreadyFilled => old()?.counted() + old()?.filled() >= order?.limit.lots,

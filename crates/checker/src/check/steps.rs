@@ -41,6 +41,12 @@ pub struct Steps<'a> {
     pub books: BTreeMap<u64, Vec<(&'a Certified, &'a [Move])>>,
     /// Where its sender sent each bid.
     pub bids: HashMap<Id, (Ref, &'a Placing)>,
+    /// Each place where it sent one as a plain order.
+    pub placings: HashMap<Id, Vec<Ref>>,
+    /// Where its keeper refused each bid as `contended` (D18).
+    pub contended: HashMap<Id, Vec<Ref>>,
+    /// By market, each time of the sender's that the book was told, after the keeper's own at that moment (D14).
+    pub senders_times: HashMap<u64, Vec<(u64, u64)>>,
     /// Where its sender first sent an `End` for each bid, and that entry's number.
     pub ends: HashMap<Id, (&'a Certified, u64)>,
     /// By keeper, sender and number, where the keeper said that each entry had taken effect.
@@ -87,6 +93,9 @@ impl<'a> Steps<'a> {
             Record::Ran { market, moves } => {
                 self.books.entry(*market).or_default().push((found, moves));
                 for made in moves {
+                    if let Move::Time(time) = *made {
+                        self.senders_times.entry(*market).or_default().push((found.time, time));
+                    }
                     let Move::Entered(ticket, entry) = made else { continue };
                     match entry {
                         Entry::Replace { order, .. } => {
@@ -124,6 +133,8 @@ impl<'a> Steps<'a> {
                         self.ends.entry(order).or_insert((found, number));
                     } else if let Entry::Veto { order, .. } = *entry {
                         self.vetoes.entry(order).or_insert(found);
+                    } else if let Entry::Place { order, .. } = entry {
+                        self.placings.entry(order.party.order).or_default().push(found.at);
                     }
                     if let Some(order) = entry.placing() {
                         self.bids.entry(order.party.order).or_insert((found.at, order));
@@ -141,6 +152,11 @@ impl<'a> Steps<'a> {
                             ending
                     {
                         self.expired.entry(id).or_insert(found.time);
+                    }
+                    if let Word::Ruled(id, Ruling::Ended(Ending::Refused(Reason::Contended))) =
+                        *word
+                    {
+                        self.contended.entry(id).or_default().push(found.at);
                     }
                     let Word::Picked(fill, picks) = word else { continue };
                     self.fills.entry(*fill).or_default().picks =

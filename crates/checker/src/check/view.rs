@@ -7,7 +7,7 @@ use crate::log::{Admission, Call, Decision, Event, Link, Reply};
 use crate::signing::action_id;
 use crate::wire::{
     Action, Cause, Digest, Fee, FillId, Genesis, Id, Key, Limit, Order, Party, Reason, Record, Ref,
-    Replaced, Request, Tif, Trade,
+    Replaced, Request, Side, Tif, Trade,
 };
 use anyhow::{Result, bail};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -352,9 +352,16 @@ impl<'a> View<'a> {
         act.legs().into_iter().flat_map(|(limit, _)| both(limit)).collect()
     }
 
-    /// Whether an order had expired when its group's time was `time`. For a bid, the keeper's clock may say so first (D14).
+    /// Whether an order had expired when its group's time was `time`. The other group's clock may say so first (D14).
     pub fn has_expired(&self, id: Id, order: &Order, time: u64) -> bool {
-        let time = self.steps.expired.get(&id).map_or(time, |keepers| time.max(*keepers));
+        let told = self
+            .steps
+            .senders_times
+            .get(&order.limit.market)
+            .filter(|_| order.limit.side == Side::Sell);
+        let senders = told.and_then(|told| told[..told.partition_point(|it| it.0 <= time)].last());
+        let keepers = self.steps.expired.get(&id).copied();
+        let time = time.max(keepers.max(senders.map(|it| it.1)).unwrap_or_default());
         order.expires_at.is_some_and(|expiry| expiry <= time)
     }
 

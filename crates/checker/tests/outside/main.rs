@@ -5,6 +5,7 @@ mod books;
 mod claims;
 mod contests;
 mod entries;
+mod exceptions;
 mod fills;
 mod forgery;
 mod gone;

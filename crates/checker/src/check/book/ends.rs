@@ -11,9 +11,9 @@ use std::collections::{BTreeSet, HashMap};
 /// An end waits for its market's delay. An ask's also waits until every bid that the sender had placed before it heard
 /// of that end is in the book, or for a fill's deadline.
 pub fn wait_their_turn(view: &View, tally: &mut Tally) {
-    // For each market: its bids that are yet to be entered, by the sender's commit that placed them, and when it was last down.
+    // For each market: its bids that are yet to be entered, by the sender's commit that placed them.
     let mut coming = HashMap::<u64, BTreeSet<(u64, Id)>>::new();
-    let (mut placed, mut down_at) = (HashMap::new(), HashMap::new());
+    let mut placed = HashMap::new();
     for (id, (sent, order)) in &view.steps.bids {
         let receipt =
             view.acts.get(id).and_then(|it| it.receipt()).map_or(u64::MAX, |it| it.at.height);
@@ -21,9 +21,6 @@ pub fn wait_their_turn(view: &View, tally: &mut Tally) {
         coming.entry(order.limit.market).or_default().insert((placed[id], *id));
     }
     follow(view, |book, happening| {
-        if book.down.is_some() {
-            down_at.insert(book.market, book.now.step);
-        }
         let coming = coming.entry(book.market).or_default();
         match *happening {
             Happening::Moves(Move::Entered(_, entry)) => {
@@ -31,26 +28,18 @@ pub fn wait_their_turn(view: &View, tally: &mut Tally) {
                 id.and_then(|id| Some(coming.remove(&(*placed.get(&id)?, id))));
             }
             Happening::Runs(end, _) if end.entry.is_end() => {
-                let was_down = down_at.get(&book.market) >= Some(&end.entered.step);
-                judge(book, end, was_down, coming.first().copied(), tally);
+                judge(book, end, coming.first().copied(), tally);
             }
             _ => {}
         }
     });
 }
 
-fn judge(
-    book: &Book,
-    end: &Waiter,
-    was_down: bool,
-    next_bid: Option<(u64, Id)>,
-    tally: &mut Tally,
-) {
+fn judge(book: &Book, end: &Waiter, next_bid: Option<(u64, Id)>, tally: &mut Tally) {
     let (view, entry, at) = (book.view, end.entry, book.now.at);
     let waited = book.now.time.saturating_sub(end.entered.time);
     let is_ask = end.ticket.side == Side::Sell;
-    // The sender may have ended its own offers alone, so the book only catches up (D18).
-    if is_ask || !was_down {
+    if !end.skips_delay {
         let is_late = book.now.time >= end.delayed_until(view.genesis.cancel_delay(book.market));
         require!(tally, is_late, "{entry:?} took effect at {at:?}, after only {waited} ms");
     }

@@ -6,13 +6,13 @@ use crate::check::view::{Act, View};
 use crate::check::{Tally, require};
 use crate::entries::{Entry, Move, Placing, Serial};
 use crate::request::Extra;
-use crate::wire::{Action, Id, Limit, Record};
+use crate::wire::{Action, Id, Limit, Record, Ref, Tif};
 use std::collections::{HashMap, HashSet};
 
-/// Each order is entered once, but for a replacement that comes again as a plain order (D12). It is
-/// on its own side, and has the terms that its owner signed.
+/// Each order is entered once, but for a replacement that comes again as a plain order (D12), and a saved bid
+/// that its book has refused (D18). It is on its own side, and has the terms that its owner signed.
 pub fn entered_as_signed(view: &View, tally: &mut Tally) {
-    let mut entered = HashSet::new();
+    let mut entered = HashMap::<_, usize>::new();
     follow(view, |book, happening| {
         let Happening::Moves(Move::Entered(ticket, entry)) = *happening else { return };
         let is_signed = match entry {
@@ -27,20 +27,46 @@ pub fn entered_as_signed(view: &View, tally: &mut Tally) {
             }),
             _ => {
                 let Some(order) = entry.placing() else { return };
-                let act = view.acts.get(&order.party.order);
-                entered.insert((order.party.order, entry.target()))
+                let (id, act) = (order.party.order, view.acts.get(&order.party.order));
+                let count = entered.entry((id, entry.target())).or_default();
+                let before = std::mem::replace(count, *count + 1);
+                let sent = match entry {
+                    Entry::Place { .. } => {
+                        view.steps.placings.get(&id).and_then(|it| it.get(before)).copied()
+                    }
+                    _ => view.steps.bids.get(&id).map(|it| it.0),
+                };
+                let refusals = view.steps.contended.get(&id).into_iter().flatten();
+                let is_again = entry.target().is_none()
+                    && (1..=refusals.filter(|it| it.height < book.now.at.height).count())
+                        .contains(&before)
+                    && is_saved(view, order, sent);
+                (before == 0 || is_again)
                     && (order.limit.market, order.limit.side) == (book.market, ticket.side)
-                    && act.is_some_and(|act| is_as_signed(view, act, entry, order))
+                    && act.is_some_and(|act| is_as_signed(act, (entry, order), sent, is_again))
             }
         };
         require!(tally, is_signed, "{:?} enters what nobody signed: {entry:?}", book.now.at);
     });
 }
 
-fn is_as_signed(view: &View, act: &Act, entry: &Entry, order: &Placing) -> bool {
+/// Whether a bid that can rest had been answered by the commit that `sent` it.
+fn is_saved(view: &View, order: &Placing, sent: Option<Ref>) -> bool {
+    let answer = view.steps.answers.get(&order.party.order);
+    matches!(order.tif, Tif::Gtc | Tif::PostOnly)
+        && answer.zip(sent).is_some_and(|(answer, sent)| {
+            answer.at.height <= sent.height && says_it_rests(&answer.record)
+        })
+}
+
+fn is_as_signed(
+    act: &Act,
+    (entry, order): (&Entry, &Placing),
+    sent: Option<Ref>,
+    is_again: bool,
+) -> bool {
     let serial = act.request.stamp.map(|it| Serial { session: it.session, place: it.sequence + 1 });
     // A bid that has yet to be sent is reduced where it is (D19).
-    let sent = view.steps.bids.get(&order.party.order).map(|it| it.0);
     let cuts = act.story.iter().filter(|it| Some(it.at) < sent).map(|it| match it.record {
         Record::Reduced { released, .. } => released,
         _ => 0,
@@ -55,7 +81,11 @@ fn is_as_signed(view: &View, act: &Act, entry: &Entry, order: &Placing) -> bool 
                     Entry::Replace { old, counts_picks, .. } => {
                         signed.replaces == Some(old) && is_counted(counts_picks)
                     }
-                    _ => order.counted == 0 || signed.replaces.is_some(),
+                    _ => {
+                        order.counted == 0
+                            || signed.replaces.is_some()
+                            || is_again && order.counted <= act.filled()
+                    }
                 }
         }
         Action::Take { limit: signed, offer, .. } => (signed, Some(offer)) == (limit, order.named),
@@ -124,8 +154,9 @@ fn answered_us(id: Id, act: &Act) -> Option<u64> {
 }
 
 fn rests(id: Id, act: &Act) -> bool {
-    let says = |it: &Record| {
-        matches!(it, Record::Escrowed { .. } | Record::Completed { resting: 1.., .. })
-    };
-    act.resting().is_some() && act.answers(id).any(|(_, it)| says(&it.record))
+    act.resting().is_some() && act.answers(id).any(|(_, it)| says_it_rests(&it.record))
+}
+
+fn says_it_rests(answer: &Record) -> bool {
+    matches!(answer, Record::Escrowed { .. } | Record::Completed { resting: 1.., .. })
 }

@@ -45,8 +45,8 @@ pub struct Waiter<'a> {
     pub is_from_outage: bool,
     /// For a switch's stop, the step at which the first bid came that was escrowed when that was due (D13).
     pub ahead_of: Option<u64>,
-    /// Whether its book has been down since it came.
-    pub was_down: bool,
+    /// Whether it is the sender's, and its book has since been down or heard that the sender is alone (D18).
+    pub skips_delay: bool,
 }
 
 impl Waiter<'_> {
@@ -319,6 +319,8 @@ impl<'a> Book<'a> {
             let date = self.turn_from(side, date);
             let entered = waiter.entered.step;
             let offer = Offer { order, priority, date, entered, size, picked, spent, is_sure };
+            // A bid that comes again may have been left here in doubt (D18).
+            self.remove(id);
             self.offers.insert(priority, offer);
             self.places.insert(id, priority);
             self.expiries.extend(order.expires_at.map(|time| (time, id)));
@@ -496,7 +498,7 @@ impl<'a> Book<'a> {
                     is_barred,
                     is_from_outage,
                     ahead_of: None,
-                    was_down: self.down.is_some(),
+                    skips_delay: is_from_outage && ticket.side == Side::Buy,
                 };
                 let date = entry.buyers_date().map(|date| date.min(entered.time));
                 for stop in self.waiters.values_mut().filter(|it| it.ticket.side == Side::Sell) {
@@ -511,7 +513,7 @@ impl<'a> Book<'a> {
             Move::SweepEnded { ticket, has_settled } => self.end_sweep(ticket, has_settled),
             Move::Down(reason) => {
                 self.down = Some(reason);
-                self.waiters.values_mut().for_each(|it| it.was_down = true);
+                self.skip_delays();
             }
             Move::Up => self.down = None,
             Move::Waits { ticket, holds } => self.note_wait(ticket, holds),
@@ -524,10 +526,18 @@ impl<'a> Book<'a> {
             }
             Move::Time(time) => self.expire_by(time),
             Move::Heard(question) => {
-                (self.heard, self.is_sender_alone) = (question.max(self.heard), question == 0)
+                (self.heard, self.is_sender_alone) = (question.max(self.heard), question == 0);
+                if self.is_sender_alone {
+                    self.skip_delays();
+                }
             }
             Move::Released(_) | Move::Swept { .. } | Move::Uncrosses => {}
         }
+    }
+
+    /// The sender may have ended its own offers alone, so the book only catches up (D18).
+    fn skip_delays(&mut self) {
+        self.waiters.values_mut().for_each(|it| it.skips_delay = it.ticket.side == Side::Buy);
     }
 
     /// An order gives up its turn only for an offer of its owner's, or as a new post-only ask for any bid (D8).

@@ -139,7 +139,7 @@ fn is_in_line(book: &Book, waiter: &Waiter) -> bool {
         && fence.is_none_or(|it| book.heard < it.question)
         && book.now.time < entered.time + view.genesis.timings.fill_deadline_ms;
     let is_delayed = book.now.time < waiter.delayed_until(view.genesis.cancel_delay(book.market))
-        && !(waiter.ticket.side == Side::Buy && waiter.was_down);
+        && !waiter.skips_delay;
     !waiter.entry.is_end()
         || waiter.has_turn
         || waiter.ahead_of.is_some()
