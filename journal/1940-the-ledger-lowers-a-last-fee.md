@@ -5,7 +5,7 @@
 | Fear | What we found |
 |---|---|
 | An order that waits for funds needs a rule for when to stop waiting | It needs none. A sale asks for the least funds with which it can be placed, and waits for those as any order does. Once it has them, it pays what it can. |
-| The signed order no longer says what it pays | It says the most. The receipt's escrow gives the rate, since the ledger takes the highest one that the escrow covers. No record changed. |
+| The signed order no longer says what it pays | It says the most. The receipt's escrow gives the rate, since the ledger takes the highest one that the escrow covers. No record changed. That was a mistake: an answer does not carry its receipt, and [told the signed fee](bugs/last-sale-is-told-a-fee-it-never-paid.md). |
 
 | Option | Verdict |
 |---|---|

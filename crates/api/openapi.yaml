@@ -1385,7 +1385,7 @@ components:
         | gone | offers, each with offer and named_until (a string) | Offers that this commit ended. |
         | handover | epoch, member | A seat changed hands. |
         | duplicate | id, owner, first, same, fate (of the first), names_retry | The action did not run, since `first` has its client id. With `names_retry`, it is instead a cancel or reduction of a retry, whose order ran as `first`: sign it again for that id. `fate` then says nothing. |
-        | effects | id, owner, replaced, own_offers, totals (or null) | What an order did to its owner's other orders, and the sums of its trades if it had 8 fills or more. It is the last of a `completed` record's `fills`. |
+        | effects | id, owner, replaced, own_offers, totals (or null), waived_ppm | What an order did to its owner's other orders, the sums of its trades if it had 8 fills or more, and how far a last sale's fee is below the signed rate. It is the last of a `completed` record's `fills`. |
         | stopped | owner, market (or null), by (a cancel-all, or null for the switch), under_way | None of the owner's earlier orders takes on another fill. The fills `under_way` follow their course. |
         | restated | as `admitted` | A request that waited while its owner had no account in this asset. |
         | switch_done | owner, stopped, closed, finished | The fills that a fired switch listed have all ended. `finished` has what they traded. |

@@ -76,6 +76,30 @@ fn a_sale_with_a_fee_can_empty_an_account_and_be_repeated() {
 }
 
 #[test]
+fn a_last_sale_is_told_the_fee_that_it_paid() {
+    let api = Api::start();
+    let key = api.command(&["key", "show", "--key", "net/setup/carol.key"]).stdout;
+    let payee = String::from_utf8(key).unwrap();
+    let fee = format!("--fee-to {} --fee-ppm 2000", payee.trim());
+    ran(&api, "carol", "buy BTC/EUR 1 60000");
+    // The whole fee is 0.00000200. Bob's sale trades as an edit.
+    for (who, price, left, paid) in
+        [("alice", 60000, "99.998999", "0.00000100"), ("bob", 60100, "99.999", "0.00000000")]
+    {
+        ran(&api, who, &format!("transfer BTC {left} {}", payee.trim()));
+        let mut sale = ran(&api, who, &format!("sell BTC/EUR 0.001 {price} {fee}"));
+        if sale["status"] == "resting" {
+            sale = ran(&api, who, &format!("edit {} --price 60000", sale["id"].as_str().unwrap()));
+        }
+        assert_eq!(sale["trades"][0]["fee"], paid, "{sale}");
+        ran(&api, who, &format!("prove limit {} --save {who}.json", sale["id"].as_str().unwrap()));
+        let proved = ran(&api, who, &format!("verify {who}.json"));
+        let [trade] = &proved["trades"].as_array().unwrap()[..] else { panic!("{proved}") };
+        assert_eq!(trade.get("fee").unwrap_or(&json!("0.00000000")), paid, "{proved}");
+    }
+}
+
+#[test]
 fn a_repeated_edit_gets_its_first_answer_though_the_market_has_moved() {
     let api = Api::start();
     let ask = ran(&api, "alice", "sell BTC/EUR 0.1 61000");

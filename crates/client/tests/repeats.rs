@@ -330,7 +330,8 @@ async fn a_retrys_answer_has_its_terms_though_the_first_request_is_pruned() {
     let answer = {
         let ledger = &mut served.brokers().ledger;
         let own_offers = vec![rival().order];
-        let effects = Effects { id, owner, totals: None, replaced: None, own_offers };
+        let effects =
+            Effects { id, owner, totals: None, replaced: None, own_offers, waived_ppm: 0 };
         let receipt = ledger.say(group, Record::Effects(effects.into()));
         let fills = vec![receipt];
         let done = Completed { id, owner, receipt, fills, filled: 0, resting: 0, reason: None };

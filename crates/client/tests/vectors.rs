@@ -511,6 +511,7 @@ fn records() -> Vec<Record> {
             replaced: Some(Replaced { order: id, filled: 1, reserved: 2, counted: 3 }),
             own_offers: vec![party(0, 0).order],
             totals: Some(Totals { trades: 9000, cost: 54_090_000, fee: 5 }),
+            waived_ppm: 0,
         })),
         Record::Stopped { owner, market: Some(market), by: Some(id), under_way: Vec::new() },
         Record::Refused { id, owner, reason: Reason::UnusableAccount },
@@ -569,6 +570,14 @@ fn records() -> Vec<Record> {
             step: Step::Granted(terms().trades.into()),
         })),
         Record::Salt { secret: Tag([7; 16]), index: 6 },
+        Record::Effects(Box::new(Effects {
+            id,
+            owner,
+            replaced: None,
+            own_offers: Vec::new(),
+            totals: None,
+            waived_ppm: 2000,
+        })),
     ]
 }
 

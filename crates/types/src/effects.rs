@@ -13,6 +13,9 @@ pub struct Effects {
     pub own_offers: Vec<ActionId>,
     /// Set if the order had too many fills for an answer to carry (O14).
     pub totals: Option<Totals>,
+    /// The millionths of its signed fee that it does not pay, as the sale that empties an account (O2).
+    #[serde(with = "crate::later::trailing")]
+    pub waived_ppm: u32,
 }
 
 /// The sums over all of an order's trades.

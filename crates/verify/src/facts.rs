@@ -132,6 +132,8 @@ pub struct Facts {
     pub trades: Vec<OwnTrade>,
     /// Set in place of `trades` if those are too many to carry (O14).
     pub totals: Option<Totals>,
+    /// The millionths of its signed fee that those trades did not pay (O2).
+    pub waived_ppm: u32,
     /// The order that it replaced, if that had traded or was about to.
     pub replaced: Option<Replaced>,
     /// The owner's own offers that it cancelled in order to trade (O6). The certificate cannot show
@@ -238,7 +240,9 @@ impl Facts {
         let is_its_request = |signed: &Signed| (signed.id, signed.owner) == (id, owner);
         require(signed.as_ref().is_none_or(is_its_request), Misfit::OtherRequest)?;
         let party = Party { order: id, owner };
-        let own_trades = |terms: &&Terms| Vec::from_iter(charged(genesis, (party, action), terms));
+        let waived_ppm = case.waived_ppm();
+        let own_trades =
+            |terms: &&Terms| Vec::from_iter(charged(genesis, (party, action), waived_ppm, terms));
         let trades = told.fills.iter().flat_map(own_trades).collect();
         let (replaced, own_offers_ending) = match told.effects {
             Some(effects) => (effects.replaced, effects.own_offers.clone()),
@@ -253,6 +257,7 @@ impl Facts {
             effect,
             trades,
             totals,
+            waived_ppm,
             replaced,
             own_offers: Vec::new(),
             own_offers_ending,
@@ -284,7 +289,7 @@ impl Facts {
         let action = self.signed.as_ref().map(|signed| &signed.action);
         let is_allowed = |action| terms.trades.iter().all(|t| allows(&demands(action), party, t));
         require(action.is_none_or(is_allowed), Misfit::NotAsSigned)?;
-        Ok(charged(genesis, (party, action), terms).collect())
+        Ok(charged(genesis, (party, action), self.waived_ppm, terms).collect())
     }
 
     /// One word for what the action did.
@@ -315,13 +320,19 @@ pub(crate) fn fee_of(action: &Action) -> Option<Fee> {
     }
 }
 
+/// The fee that `action` pays on one trade.
+fn fee_on(action: &Action, waived_ppm: u32, paid: Atoms) -> Atoms {
+    fee_of(action).map_or(0, |fee| Fee { ppm: fee.ppm.saturating_sub(waived_ppm), ..fee }.on(paid))
+}
+
 /// The taker's trades in a fill, with their fees if its action is known.
 fn charged(
     genesis: &Genesis,
     (taker, action): (Party, Option<&Action>),
+    waived_ppm: u32,
     terms: &Terms,
 ) -> impl Iterator<Item = OwnTrade> {
-    let fee = move |paid| action.map(|action| fee_of(action).map_or(0, |fee| fee.on(paid)));
+    let fee = move |paid| action.map(|action| fee_on(action, waived_ppm, paid));
     let trades = OwnTrade::all_of(genesis, terms, taker.owner);
     let trades = trades.filter(move |trade| trade.order == taker.order);
     trades.map(move |trade| OwnTrade { fee: fee(trade.paid), ..trade })
@@ -437,9 +448,14 @@ impl Case<'_> {
         })
     }
 
+    fn waived_ppm(&self) -> u32 {
+        self.told.effects.map_or(0, |effects| effects.waived_ppm)
+    }
+
     fn check_effects(&self, party: Party, signed: Option<&Signed>) -> Result<(), Misfit> {
         let Some(effects) = self.told.effects else { return Ok(()) };
         require((effects.id, effects.owner) == (party.order, party.owner), Misfit::StrayFill)?;
+        self.answers(|action| effects.waived_ppm <= fee_of(action).map_or(0, |fee| fee.ppm))?;
         let Some(replaced) = effects.replaced else { return Ok(()) };
         let counts = |signed: &Signed| replaced.counted == 0 || !signed.is_full_size;
         require(signed.is_none_or(counts), Misfit::NotAsSigned)?;
@@ -507,7 +523,7 @@ impl Case<'_> {
 
     /// Whether an ioc for `filled` lots can have these totals, at its limit or better and its fee.
     fn adds_up(&self, action: &Action, filled: Lots, totals: Totals) -> Option<bool> {
-        let Action::Place(Order { limit, tif: TimeInForce::Ioc, fee, .. }) = action else {
+        let Action::Place(Order { limit, tif: TimeInForce::Ioc, .. }) = action else {
             return None;
         };
         let market = self.genesis.market(limit.market)?;
@@ -518,7 +534,7 @@ impl Case<'_> {
         };
         Some(
             limit.side.accepts(worst, totals.cost)
-                && totals.fee <= fee.map_or(0, |fee| fee.on(paid)),
+                && totals.fee <= fee_on(action, self.waived_ppm(), paid),
         )
     }
 

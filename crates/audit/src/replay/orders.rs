@@ -71,6 +71,8 @@ pub(super) struct Order {
     pub totals: Option<Box<Totals>>,
     /// Whether its answer must yet say what the order that it replaced had filled.
     pub owes_effects: bool,
+    /// How far its fee's rate is below the signed one, until its answer has said so (O2).
+    pub untold_ppm: u32,
     /// Its place among the offers at its price; `None` if it never enters the book.
     arrival: Option<u64>,
     /// Whether its unreserved size can still trade.
@@ -163,6 +165,7 @@ impl Order {
             must_complete: false,
             totals: None,
             owes_effects: false,
+            untold_ppm: 0,
             arrival: None,
             open: true,
             claiming: false,
@@ -212,7 +215,7 @@ impl Order {
             *(if is_too_high(&middle) { &mut too_high } else { &mut enough }) = middle;
         }
         if needs(lots, too_high) > needs(lots - 1, fee.ppm) + 1 {
-            fee.ppm = enough;
+            (self.untold_ppm, fee.ppm) = (fee.ppm - enough, enough);
         }
     }
 
@@ -527,6 +530,8 @@ impl Replay {
         self.change(id, |order| {
             require!(order.claiming && order.owner == owner, AtMostOnce, "{id} was answered");
             require!(!order.owes_effects, TrueRecords, "{id} hides earlier fills");
+            let tells_fee = order.untold_ppm == 0 || completed.fills.is_empty();
+            require!(tells_fee, TrueRecords, "{id} hides its lower fee");
             let counted = order.is_sweep || order.filled() == filled.into();
             require!(counted, TrueRecords, "{id} filled {}, not {filled}", order.filled());
             let left = order.arrival.map_or(0, |_| order.parts[0].limit.lots - filled);

@@ -128,7 +128,8 @@ impl Replay {
             require!(is_true && order.owner == effects.owner, TrueRecords, "{id} did otherwise");
             let adds_up = effects.totals.is_none_or(|said| order.totals.as_deref() == Some(&said));
             require!(adds_up, TrueRecords, "the totals of {id} are not those of its trades");
-            order.owes_effects = false;
+            require!(effects.waived_ppm == order.untold_ppm, TrueRecords, "{id} pays another fee");
+            (order.owes_effects, order.untold_ppm) = (false, 0);
             Ok(())
         })
     }

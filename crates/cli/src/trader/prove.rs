@@ -125,6 +125,8 @@ fn trades(genesis: &Genesis, names: &mut Names, finding: &Finding) -> Report {
             let (fee, symbol) =
                 names.amount(genesis.pair(traded.market).paying_group(trade.side), atoms);
             report = report.with("fee", Report::new(format!("  fee {fee} {symbol}"), fee.into()));
+        } else if trade.fee.is_none() && finding.question.kind == Kind::Limit {
+            report = report.with("fee", Report::new("  fee unknown", serde_json::Value::Null));
         }
         if let Some(time) = expiry(finding).and(trade.time) {
             report = report.with("dated", moment("dated", time));

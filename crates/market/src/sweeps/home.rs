@@ -120,7 +120,7 @@ impl Exchange {
         let Party { order: id, owner } = sweep.party();
         let (receipt, mut fills, filled) =
             (sweep.receipt.record(group), sweep.fills.clone(), sweep.filled);
-        fills.extend(sweep.effects().tell(sweep.party(), out));
+        fills.extend(sweep.effects().tell(sweep.party(), (&fills, 0), out));
         let completed = Completed { id, owner, receipt, fills, filled, resting: 0, reason };
         self.actions.answer(order, Record::Completed(completed), filled, out);
         self.answer_watchers(order, out);

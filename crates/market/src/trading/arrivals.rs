@@ -171,7 +171,7 @@ impl Exchange {
                 None
             }
             _ => {
-                fills.extend(effects.tell(party, out));
+                fills.extend(effects.tell(party, (&fills, offer.activity().waived_ppm), out));
                 let completed = Completed { id, owner, receipt, fills, filled, resting, reason };
                 Some(out.push(Record::Completed(completed)).into())
             }

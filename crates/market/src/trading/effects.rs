@@ -52,12 +52,20 @@ impl SideEffects {
         self.replaced.is_some() || !self.own_offers.is_empty()
     }
 
-    pub fn tell(self, party: Party, out: &mut Output) -> Option<RecordRef> {
-        let (Party { order: id, owner }, is_news) = (party, self.is_news());
+    /// The fees of the `fills` that its answer lists cannot be told without `waived_ppm` (O2).
+    pub fn tell(
+        self,
+        party: Party,
+        (fills, waived_ppm): (&[RecordRef], u32),
+        out: &mut Output,
+    ) -> Option<RecordRef> {
+        let (Party { order: id, owner }, is_news) =
+            (party, self.is_news() || waived_ppm > 0 && !fills.is_empty());
         let SideEffects { replaced, own_offers, fills, totals, .. } = self;
         let totals = totals.filter(|_| fills >= limits::MAX_CARRIED as u64);
-        let effects =
-            || Record::Effects(Effects { id, owner, replaced, own_offers, totals }.into());
+        let effects = || {
+            Record::Effects(Effects { id, owner, replaced, own_offers, totals, waived_ppm }.into())
+        };
         (is_news || totals.is_some()).then(|| out.push(effects()))
     }
 }

@@ -274,7 +274,7 @@ impl Exchange {
         let receipt = Escrowed { id, owner, amount: 0, offer: None, claiming: true };
         let receipt = out.push(Record::Escrowed(receipt));
         let effects = SideEffects { replaced: Some(old), ..SideEffects::default() };
-        let fills = Vec::from_iter(effects.tell(party, out));
+        let fills = Vec::from_iter(effects.tell(party, (&[], 0), out));
         let reason = Some(reason);
         let completed = Completed { id, owner, receipt, fills, filled: 0, resting: 0, reason };
         self.actions.answer(&id, Record::Completed(completed), 0, out);

@@ -8,7 +8,7 @@ fn replacing(old: ActionId, limit: Limit, tif: TimeInForce) -> Order {
 }
 
 /// What an order's answer says that it filled, left resting and did besides.
-fn told(s: &mut Script, order: ActionId) -> (Lots, Lots, Effects) {
+pub fn told(s: &mut Script, order: ActionId) -> (Lots, Lots, Effects) {
     let answer = s.answer(order);
     let Record::Completed(completed) = &answer else { panic!("{answer:?}") };
     let mut records = s.groups[order.group.index()].records.iter();

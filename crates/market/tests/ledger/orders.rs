@@ -88,6 +88,23 @@ fn the_sale_that_empties_an_account_pays_the_fee_that_is_left_and_can_be_moved()
 }
 
 #[test]
+fn a_last_sale_that_trades_as_it_arrives_is_told_its_rate() {
+    for (tif, is_edit) in [(Ioc, false), (Gtc, false), (Ioc, true), (Gtc, true)] {
+        let (mut s, fee) = (Script::new(2, 3), Some(Fee { to: account(2), ppm: 50_000 }));
+        s.act(0, BASE, Action::Transfer { to: account(1), amount: FUNDS - 519 });
+        s.rest(1, buy(8, 30));
+        let replaces = is_edit.then(|| s.order(0, Order { fee, ..Order::new(sell(9, 50), Gtc) }));
+        replaces.inspect(|old| assert_eq!(s.outcome(*old), Ok(0)));
+        let sale = s.order(0, Order { fee, replaces, ..Order::new(sell(8, 50), tif) });
+        assert_eq!(s.outcome(sale), Ok(30));
+        // 19 is the fee on 500 at up to 39,999 millionths.
+        assert_eq!(crate::answers::told(&mut s, sale).2.waived_ppm, 10_001);
+        s.finish();
+        assert_eq!(s.holds(2, BASE), (11, 0));
+    }
+}
+
+#[test]
 fn a_replacement_reuses_the_old_escrow_or_changes_nothing() {
     let mut s = Script::new(2, 1);
     let replace = |old, lots| Order { replaces: Some(old), ..Order::new(sell(8, lots), Gtc) };

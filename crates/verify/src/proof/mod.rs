@@ -12,8 +12,8 @@ pub use life::{Dated, End};
 use crate::saved::{SavedError, evidence, to_text};
 use crate::{Evidence, Form, OwnTrade, Signed, request_in};
 use harbourline_types::{
-    Account, Action, ActionId, CloseCause, Fate, FillId, Genesis, Limit, Millis, NetworkId, Record,
-    RecordRef, TapeEntry, Verifier,
+    Account, Action, ActionId, Atoms, CloseCause, Fate, FillId, Genesis, Limit, Millis, NetworkId,
+    Record, RecordRef, Side, TapeEntry, Verifier,
 };
 use life::{Life, Records, opened_for, records_of};
 use serde::{Deserialize, Serialize};
@@ -225,9 +225,8 @@ type Verdict = Result<(Detail, bool), ProofError>;
 fn limit(life: &mut Life, places: &mut Vec<RecordRef>) -> Verdict {
     let Dated { at, value: signed, .. } = life.signed()?;
     places.push(at);
-    let fee = crate::facts::fee_of(&signed.action);
     for Dated { value: trade, .. } in &mut life.trades {
-        trade.fee = Some(fee.map_or(0, |fee| fee.on(trade.paid)));
+        trade.fee = fee_in(trade, &signed, life.first.value);
     }
     let (mut left, limits): (Vec<_>, Vec<&Limit>) =
         signed.limits().map(|limit| (Some(limit.lots), limit)).unzip();
@@ -242,6 +241,23 @@ fn limit(life: &mut Life, places: &mut Vec<RecordRef>) -> Verdict {
         })
     });
     Ok((Detail::Limit(signed.into()), kept))
+}
+
+/// The fee on `trade`. A sale pays the highest rate that the escrow of its `receipt` covers (O2). That is
+/// unknown for an edit that never rests and escrows less than it signed, which may be for a smaller size.
+fn fee_in(trade: &OwnTrade, signed: &Signed, receipt: &Record) -> Option<Atoms> {
+    let Some(fee) = crate::facts::fee_of(&signed.action) else { return Some(0) };
+    let (limit, may_count) = match &signed.action {
+        Action::Place(order) => (&order.limit, order.replaces.is_some() && !signed.is_full_size),
+        Action::Take { limit, .. } => (limit, false),
+        _ => return Some(fee.on(trade.paid)),
+    };
+    let (Side::Sell, Record::Escrowed(receipt)) = (limit.side, receipt) else {
+        return Some(fee.on(trade.paid));
+    };
+    let lot = trade.paid.checked_div(trade.lots)?;
+    let paid = fee.within(lot.checked_mul(receipt.offer.unwrap_or(*limit).lots)?, receipt.amount);
+    (paid == fee || receipt.offer.is_some() || !may_count).then(|| paid.on(trade.paid))
 }
 
 fn expiry_of(signed: &Signed) -> Option<Millis> {

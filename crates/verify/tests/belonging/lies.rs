@@ -137,7 +137,8 @@ impl Tale {
         let totals = Some(Totals { trades: 8000, cost: cost.sum(), fee: 0 });
         let (id, owner) = (done.id, done.owner);
         done.fills.push(at);
-        let effects = Effects { id, owner, replaced: None, own_offers: Vec::new(), totals };
+        let effects =
+            Effects { id, owner, replaced: None, own_offers: Vec::new(), totals, waived_ppm: 0 };
         Tale { effects: Some((at, effects)), ..self }
     }
 

@@ -246,7 +246,8 @@ fn totals_stand_for_fills_only_within_the_signed_limit_and_fee() {
     let worst = CORPUS.genesis.market(market).unwrap().cost(side, price, done.filled).unwrap();
     let (record, fee) = (Record::Completed(done), Fee { to: owner, ppm: 50_000 });
     let status = |totals, tif| {
-        let effects = Effects { id, owner, replaced: None, own_offers: Vec::new(), totals };
+        let effects =
+            Effects { id, owner, replaced: None, own_offers: Vec::new(), totals, waived_ppm: 0 };
         let (at, effects) = (case.answer.at, Some(&effects));
         let told = Told { at, record: &record, time: 0, fills: Vec::new(), effects };
         let action = Action::Place(Order { tif, fee: Some(fee), ..order.clone() });
@@ -269,8 +270,14 @@ fn a_replacement_counts_only_what_its_own_effects_say() {
     let Record::Completed(mut done) = case.answer.record.clone() else { panic!() };
     done.fills.push(at);
     let replaced = Some(Replaced { order: old, filled: 9, reserved: 0, counted: 9 });
-    let true_effects =
-        Effects { id: done.id, owner: done.owner, replaced, own_offers: Vec::new(), totals: None };
+    let true_effects = Effects {
+        id: done.id,
+        owner: done.owner,
+        replaced,
+        own_offers: Vec::new(),
+        totals: None,
+        waived_ppm: 0,
+    };
     let (record, fills) = (Record::Completed(done), vec![&case.answer.fills[0].terms]);
     let status = |effects: &Effects, replaces, is_full_size| {
         let told =
