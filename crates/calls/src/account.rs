@@ -276,6 +276,10 @@ pub async fn watch_balance(
     let first = balance_read(cx, &read);
     let (updates, cx) = (updates(cx, group, after.unwrap_or(first.sequence)).await?, cx.clone());
     let mut last = first.clone();
+    if after.is_some() {
+        // The caller is not given this read, and so has yet to hear of its doubts.
+        last.in_doubt.clear();
+    }
     let later = updates.try_filter_map(move |AccountUpdate { commit, in_doubt }| {
         last = match commit {
             Some(commit) => balance_after(&cx, &commit, &in_doubt),

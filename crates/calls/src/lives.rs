@@ -366,13 +366,18 @@ impl Life {
         self.receipt.is_some() || self.known.is_some()
     }
 
-    /// Whether it is no more than the return of a bond, or of what was left of a taker's escrow.
+    /// Whether it is no more than the return of a bond or of a taker's escrow, which may be its end.
     pub fn is_only_a_release(&self) -> bool {
         !self.has_start()
             && self.trades.is_empty()
             && !self.has_ended
             && !self.is_answered
             && self.reduced_to.is_none()
+    }
+
+    /// For an order in the book, a release is only the bond of its client id (O13).
+    pub fn is_ended_by_release(&self) -> bool {
+        self.was_released && (self.offer().is_none() || !self.is_answered)
     }
 
     fn offer(&self) -> Option<Limit> {
@@ -510,9 +515,7 @@ impl Life {
         );
         // A sweep is answered when it is certified, and its legs may settle later (F7).
         let is_sweep = matches!(action, Some(Action::Sweep { .. }));
-        // For an order in the book, a release is the bond of its client id (O13).
-        let is_over = self.has_ended && !is_sweep
-            || self.was_released && (self.offer().is_none() || !self.is_answered);
+        let is_over = self.has_ended && !is_sweep || self.is_ended_by_release();
         let status = match (is_over, self.is_answered && !is_sweep) {
             _ if filled >= size => Status::Filled,
             (true, _) if filled > 0 => Status::Cancelled,

@@ -13,8 +13,8 @@ use crate::table::Stream;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use harbourline_client::{AccountCommit, Error, rt};
-use harbourline_types::{ActionId, GroupId, Height, Lots, Millis};
-use std::collections::{BTreeMap, HashMap};
+use harbourline_types::{ActionId, GroupId, Height, Lots, Millis, limits};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 /// Between two looks at an asset that has joined, and that the key could not read.
@@ -50,29 +50,36 @@ shown! {
     }
 }
 
-/// Where a watch stands: the number of each asset's last change that it has told of, and how many orders
-/// of the next.
+/// An order's number among all that a change touches, told or not, and its leg's. Both start at 1.
+type Place = (usize, usize);
+
+/// Where a watch stands: the number of each asset's last change that it has told of, and the last place
+/// in the next.
 #[derive(Clone, Default)]
-struct Cursor(BTreeMap<GroupId, (u64, usize)>);
+struct Cursor(BTreeMap<GroupId, (u64, Place)>);
 
 impl Cursor {
     fn parse(text: &str) -> Option<Cursor> {
         let each = text.split('_').map(|part| {
-            let [group, sequence, told] = Vec::from_iter(part.split('-'))[..] else { return None };
-            Some((GroupId(group.parse().ok()?), (sequence.parse().ok()?, told.parse().ok()?)))
+            let [group, sequence, order, leg] = Vec::from_iter(part.split('-'))[..] else {
+                return None;
+            };
+            let told = (order.parse().ok()?, leg.parse().ok()?);
+            Some((GroupId(group.parse().ok()?), (sequence.parse().ok()?, told)))
         });
         each.collect::<Option<_>>().map(Cursor)
     }
 
     fn text(&self) -> String {
-        let each =
-            self.0.iter().map(|(group, (sequence, told))| format!("{}-{sequence}-{told}", group.0));
+        let each = self.0.iter().map(|(group, (sequence, (order, leg)))| {
+            format!("{}-{sequence}-{order}-{leg}", group.0)
+        });
         Vec::from_iter(each).join("_")
     }
 }
 
 /// The orders that an asset's change with this number has touched.
-type Changed = (GroupId, u64, Vec<WatchedOrder>);
+type Changed = (GroupId, u64, Vec<(Place, WatchedOrder)>);
 
 /// Follows the orders that give one asset.
 struct Following {
@@ -85,6 +92,10 @@ struct Following {
     ahead: Ahead,
     /// The number of the last change that it has taken.
     sequence: u64,
+    /// The time of the first such change.
+    first_time: Option<Millis>,
+    /// The orders that it has seen end, of those that may be older than that.
+    ended: HashSet<ActionId>,
 }
 
 type Start = (Moment, Option<Cursor>);
@@ -105,7 +116,17 @@ impl Following {
             read_at.extend(page.value.iter().map(|it| (it.open.id, last_read)));
             lives.all.extend(page.value.into_iter().map(|it| (it.open.id, it.into())));
         }
-        Ok(Following { cx: cx.clone(), lives, read_at, last_read, ahead, sequence })
+        let (first_time, ended) = Default::default();
+        Ok(Following {
+            cx: cx.clone(),
+            lives,
+            read_at,
+            last_read,
+            ahead,
+            sequence,
+            first_time,
+            ended,
+        })
     }
 
     /// It first says where it starts.
@@ -136,7 +157,34 @@ impl Following {
         }
     }
 
-    async fn next(&mut self) -> Result<Vec<WatchedOrder>> {
+    /// Whether the order's receipt may have come before the first change that this has taken.
+    fn may_be_older(&self, id: ActionId) -> bool {
+        // Another group's clock dates a sweep that this one pays for, so that gets some slack.
+        let slack = 2 * self.cx.genesis.timings.admit_window_ms;
+        Some(id.admit_by.saturating_sub(slack)) <= self.first_time
+    }
+
+    /// The life of an order of which this has seen only a release, if that is its end.
+    async fn ended_by_release(
+        &mut self,
+        id: ActionId,
+        (height, time): (Height, Millis),
+    ) -> Result<Option<Life>> {
+        // A bond comes back so late, and a walk to its action would be as long.
+        let window = self.cx.genesis.timings.admit_window_ms;
+        let is_a_bond = time.saturating_sub(id.admit_by) + window >= limits::ORDER_ID_MS;
+        if is_a_bond || !self.may_be_older(id) || self.ended.contains(&id) {
+            return Ok(None);
+        }
+        match lives::find_from(&self.cx, (self.lives.asset(), Some(height)), id).await {
+            Err(Error::Unserved(why)) if why.ends_history() => Ok(None),
+            found => {
+                Ok(found?.filter(|it| it.is_ended_by_release() && it.trades().next().is_none()))
+            }
+        }
+    }
+
+    async fn next(&mut self) -> Result<Vec<(Place, WatchedOrder)>> {
         let (cx, asset) = (&self.cx.clone(), self.lives.asset());
         let (commit, in_doubt) = self.next_commit().await?;
         self.sequence = commit.change.sequence;
@@ -146,8 +194,15 @@ impl Following {
             self.read_at.get(&id).is_some_and(|it| height <= *it)
         });
         let mut changed = Vec::new();
-        for id in touched {
-            let life = self.lives.all.remove(&id).filter(|it| !it.is_only_a_release());
+        let time = commit.proven.header().time;
+        self.first_time.get_or_insert(time);
+        for (number, id) in (1..).zip(touched) {
+            let life = match self.lives.all.remove(&id) {
+                Some(it) if it.is_only_a_release() => {
+                    self.ended_by_release(id, (height, time)).await?
+                }
+                life => life,
+            };
             let Some(life) = life else { continue };
             let Some(mut life) = self.whole(id, life, height).await? else { continue };
             life.in_doubt.clone_from(&in_doubt);
@@ -165,12 +220,14 @@ impl Following {
                 orders.retain(|it| {
                     it.sweep.is_empty() || it.status != Status::Filled || settles_now(it)
                 });
-                changed.extend(orders.into_iter().map(|it| WatchedOrder::Whole(it.into())));
+                let legs = (1..).zip(orders);
+                changed
+                    .extend(legs.map(|(leg, it)| ((number, leg), WatchedOrder::Whole(it.into()))));
                 is_open
             } else {
                 let bare = life.bare(cx, id, self.goes_on(id, height).await?);
                 let is_open = bare.status.is_open();
-                changed.push(WatchedOrder::Bare(bare));
+                changed.push(((number, 1), WatchedOrder::Bare(bare)));
                 is_open
             };
             self.ahead.lag.end_step();
@@ -178,6 +235,7 @@ impl Following {
                 self.lives.all.insert(id, life);
             } else {
                 self.read_at.remove(&id);
+                self.ended.extend(self.may_be_older(id).then_some(id));
             }
         }
         Ok(changed)
@@ -236,7 +294,7 @@ pub async fn watch_orders(
     let each =
         try_join_all(assets.iter().map(|asset| Following::start(cx, *asset, &began))).await?;
     let mut at = began.1.clone().unwrap_or_default();
-    each.iter().for_each(|it| _ = at.0.entry(it.lives.asset()).or_insert((it.sequence, 0)));
+    each.iter().for_each(|it| _ = at.0.entry(it.lives.asset()).or_insert((it.sequence, (0, 0))));
     let mut each = Vec::from_iter(each.into_iter().map(Following::into_stream));
     each.extend(name.is_none().then(|| newcomers(cx.clone(), assets, began)));
     let orders = stream::select_all(each).flat_map(move |changed| {
@@ -244,10 +302,14 @@ pub async fn watch_orders(
             Ok(changed) => changed,
             Err(failure) => return stream::iter(vec![Err(failure.resumed_at(at.text()))]),
         };
-        let ((before, told), count) = (*at.0.entry(asset).or_insert((sequence, 0)), orders.len());
+        let (before, told) = *at.0.entry(asset).or_insert((sequence, (0, 0)));
+        let last = orders.last().map(|it| it.0);
         let mut wanted = Vec::new();
-        for (place, mut order) in (1..).zip(orders).skip(told) {
-            at.0.insert(asset, if place == count { (sequence, 0) } else { (before, place) });
+        for (place, mut order) in orders.into_iter().filter(|it| it.0 > told) {
+            at.0.insert(
+                asset,
+                if Some(place) == last { (sequence, (0, 0)) } else { (before, place) },
+            );
             let (market, cursor) = match &mut order {
                 WatchedOrder::Whole(it) => (Some(&it.market), &mut it.cursor),
                 WatchedOrder::Bare(it) => (it.market.as_ref(), &mut it.cursor),
@@ -258,7 +320,7 @@ pub async fn watch_orders(
             }
         }
         if sequence > before {
-            at.0.insert(asset, (sequence, 0));
+            at.0.insert(asset, (sequence, (0, 0)));
         }
         stream::iter(wanted)
     });
