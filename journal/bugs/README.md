@@ -11,19 +11,17 @@ Nothing that matters has been fixed.
 - [Asking by client id refuses another program's order](asking-by-name-refuses-anothers-order.md)
 - [The audit fails some honest histories of format 7](audit-fails-format-7-at-its-limits.md)
 - [A settled fill's certificate cannot be fetched while its other group is away](certificate-waits-for-its-other-group.md)
-- [The client core's warnings and reasons do not reach Python or JavaScript](cores-reasons-do-not-reach-the-caller.md)
 - [A crowded group forgets what its client ids did](crowded-group-forgets-client-ids.md)
 - [A courier has a full line drop more than it used to](datagrams-overfill-a-line.md)
 - [A member on a damaged disk signs nothing while another is gone](doubt-beside-a-gone-member-stops-the-group.md)
 - [A dropped greeting costs a client 8 s](dropped-greeting-costs-eight-seconds.md)
 - [An order for an edit's old offer keeps that edit from taking](edit-is-kept-from-taking.md)
+- [An edit is told that it lacks funds which have come](edit-lacks-funds-that-have-come.md)
 - [An edited bid ranks by its receipt after an upgrade](edit-ranks-by-its-receipt-after-an-upgrade.md)
 - [A CCXT edit that another machine repeats runs again](edit-repeated-elsewhere-runs-again.md)
 - [A failing sweep of a third home costs a seller its trade](failing-sweep-costs-a-seller-its-trade.md)
 - [Close to capacity, a small fault has orders refused for as long as the load lasts](fault-near-capacity-has-orders-refused.md)
 - [Between sites a fill takes ten hops, where format 5 took eight](fill-takes-ten-hops.md)
-- [Failures on a busy machine](four-sightings-on-a-busy-machine.md)
-- [After a pause, a hub with no time to spare can stall for over a minute](full-hub-stalls-for-a-minute.md)
 - [A granted key can buy an asset that it cannot read](granted-key-buys-what-it-cannot-read.md)
 - [A member that begins to hide its blocks stalls a spread group once](hidden-blocks-stall-a-spread-group.md)
 - [At the peak, a hub refused takers while a member came back](hub-refuses-while-a-member-returns.md)
@@ -45,41 +43,37 @@ Nothing that matters has been fixed.
 - [A group that is cut off keeps its locks (KB16)](record-kb16-cut-off-keeps-locks.md)
 - [Retired keys of two groups deceive a new client in a partition](retired-keys-deceive-a-new-client.md)
 - [Sealed work is cheap to cause](sealed-work-is-cheap-to-cause.md)
-- [A broker with no seat blames its peer for another group's outage](seatless-broker-blames-its-peer.md)
 - [A broker with no seat does not serve the opening balances](seatless-broker-has-no-opening.md)
 - [A short cut has takers refused](short-cut-has-a-line-refused.md)
 - [A short switch ends its offers as late as a cancel would](short-switch-waits-as-a-cancel.md)
 - [Three simulator seeds break a limit of time](sim-seeds-that-wait-too-long.md)
 - [The small side of a long partition stops trading](small-side-stops-trading.md)
-- [Watches of orders and balances cannot be resumed](some-watches-cannot-resume.md)
 - [A step in a group's own latency is taken for load](step-in-latency-is-taken-for-load.md)
 - [Two seconds after a surge, an order can still wait for a narrow window](surge-leaves-windows-narrow.md)
 - [Takers are refused for a moment after a partition has healed](takers-are-refused-after-a-healing.md)
 - [Takers are refused as a load begins, and for 5 s after a surge](takers-are-refused-around-a-surge.md)
 - [On slow processors, a surge can fill half of what the best rate does](too-few-takers-fill-in-a-surge.md)
 - [An order that waits with no place can be passed](waiting-order-has-no-place.md)
-- [A watched book can be over 2.5 s behind](watched-book-is-late-to-say-that-it-is-old.md)
 
 ## Partly fixed
 
 The file says which case is left.
 
 - [A replacement that spanned the upgrade from format 1 failed the audit for good](audit-fails-replacement-across-upgrade.md)
-- [A cancel by client id reached assets outside its market](cancel-by-client-id-reaches-other-assets.md)
+- [A bid that was on its way in a cut pays its own limit](bid-on-its-way-pays-its-limit.md)
 - [A cancel by client id was withheld if its market's other group was silent](cancel-is-withheld-for-a-silent-group.md)
 - [A cancel of a retry's id left the order open](cancel-of-a-retrys-id.md)
 - [A liar's cancel passes a sweep that a third group opens](cancel-passes-a-third-homes-sweep.md)
 - [Pages of candles lost trades](candle-pages-lose-trades.md)
 - [A client id with its file's line ending paid again](client-id-with-line-ending-pays-again.md)
+- [The command line took an order with another lifetime for a repeat](command-takes-another-lifetime-for-a-repeat.md)
 - [On a starved core, escrow outlasts a healed split by over 10 s](core-healed-split-holds-escrow-on-few-cores.md)
 - [Between distant sites, a sweep's groups outbid each other past 10 s](core-sweep-appeals-duel-between-sites.md)
 - [A cut, soon after another member's restart, stopped the busiest group](cut-after-a-restart-stops-the-hub.md)
 - [A group that starts cut off after ten minutes takes no cancels](cut-off-restart-takes-no-cancels.md)
 - [A debtor was refused an offer that sweeps fought over long ago](debtor-is-refused-an-old-contest.md)
-- [The example bot did less than its guide says](example-bot-does-less-than-its-guide.md)
-- [With a firm's fee, the last of a holding could never be sold](fee-bars-the-last-sale.md)
 - [A basket of FIX market orders was rejected between sites](fix-basket-of-market-orders-is-rejected.md)
-- [The JavaScript package does not allow for the program around it](javascript-does-not-allow-for-its-host.md)
+- [Failures on a busy machine](four-sightings-on-a-busy-machine.md)
 - [An overload held locks past 10 s, and outlasted its cause](kb13-overload.md)
 - [A group that was cut off could not replace even a known liar (KB26)](kb26-cut-off-group-cannot-replace.md)
 - [Fees added accounts with no bond](kb28-accounts-made-by-fees.md)
@@ -89,7 +83,6 @@ The file says which case is left.
 - [Retired keys could forge a sound group's part in an appeal (KB5)](kb5-retired-keys-forge-an-appeal.md)
 - [A very large commit was never served](large-commit-is-never-served.md)
 - [An appeal that waits for a slow partner comes too late](late-appeal-holds-a-lock-past-10-s.md)
-- [A new asset failed every granted key's calls over all assets](listing-fails-a-granted-keys-calls.md)
 - [After the guide's steps for a leaked reserve key, withdrawals counted as dust](moved-reserve-makes-withdrawals-dust.md)
 - [A new group with right clocks took the time of one group whose clocks are behind](new-group-takes-one-groups-time.md)
 - [New keys with no funds flush a retention](new-keys-flush-a-retention.md)
@@ -101,7 +94,7 @@ The file says which case is left.
 - [Wrong clocks at a start threw a group's time ahead](panel-kb18-group-time-thrown-ahead.md)
 - [A flood that history drops anyway pushes out what it should keep](passing-requests-flush-a-retention.md)
 - [A replacement that never trades can hold up later takers](place-holds-up-takers-at-no-cost.md)
-- [Python's client does not allow for the program around it](python-does-not-allow-for-its-host.md)
+- [A sale that meets a stalled group's lapsed bid comes out short](sale-meets-a-stalled-groups-bid.md)
 - [Brokers never left a member that dropped only seals](seal-dropper-is-never-left.md)
 - [Self-trades upset the upgrade from format 7](self-trades-upset-the-upgrade-from-7.md)
 - [A sweep's last attempt leaves no time for an appeal](sim-forging-group-delays-a-sweep.md)
@@ -119,7 +112,6 @@ The file says which case is left.
 
 It was reported, and breaks no promise.
 
-- [An ask's trade can be dated after its expiry](ask-trades-after-its-expiry.md)
 - [`status` exits 0 while no member of a group is ready (not a fault)](lead-status-passes-with-nobody-ready.md)
 - [A viewer of two makers in one fill gets one share at a time](lead-viewer-of-two-makers-gets-one-share.md)
 - [Limits of proofs, keys and privacy that break no promise](limits-that-break-no-promise.md)
@@ -169,6 +161,7 @@ A file may still note a small limit of its fix.
 - [An arming in a batch stayed refused after another program's setting](arming-in-a-batch-is-superseded.md)
 - [An arming succeeded though it was already spent](arming-succeeds-already-spent.md)
 - [`Zürich-A0` and `Zürich-AO` were one id](ascii-characters-of-two-ids-are-confused.md)
+- [An ask's trade could be dated after its expiry](ask-trades-after-its-expiry.md)
 - [Asking again gave another call's outcome](asking-again-gives-anothers-outcome.md)
 - [A new asset runs on a file that nobody approved](asset-runs-on-an-unapproved-file.md)
 - [The audit passed a message that changed when it was resent](audit-accepts-a-changed-resend.md)
@@ -196,8 +189,9 @@ A file may still note a small limit of its fix.
 - [In a batch, a cancel by a retry's id left the order open](batch-cancel-of-a-retry-leaves-the-order.md)
 - [A batch's order ran before its earlier cancel](batch-loses-its-order.md)
 - [Sweeps that lost a contest were charged for harm that they never did](beaten-sweeps-are-charged.md)
-- [A bid that was on its way in a cut pays its own limit](bid-on-its-way-pays-its-limit.md)
+- [A bid that was cancelled in a short cut stayed in its book](bid-cancelled-alone-waits-again.md)
 - [A bid that its switch overtook hid later asks](bid-that-its-switch-overtakes-hides-asks.md)
+- [A bid traded after its own group had listed it as expired](bid-trades-after-its-group-lists-it-as-expired.md)
 - [Bids use up the reserve of a group that is short of space](bids-eat-a-short-keepers-reserve.md)
 - [A day's books hold half of a trade](books-hold-half-a-trade.md)
 - [The example bot passed its position limit](bot-passes-its-max-position.md)
@@ -205,8 +199,11 @@ A file may still note a small limit of its fix.
 - [The built-in liar's orders were all refused](built-in-liar-gave-no-mark.md)
 - [24,576 edits that take stopped a market for 27 to 58 s](burst-of-edits-stalls-a-market.md)
 - [A call that had to wait changed places with a stop](calls-change-places-with-stops.md)
+- [Five calls of release 0.6.0's Python client raised, with no upgrade step](calls-of-release-0-6-break.md)
 - [Cancel-alls for another market stalled a group](cancel-alls-amid-iocs-stall-their-group.md)
+- [A cancel by client id reached assets outside its market](cancel-by-client-id-reaches-other-assets.md)
 - [A cancel by client id misses the order behind a refused edit](cancel-misses-the-order-behind-a-refused-edit.md)
+- [A cancel by the id of a refused edit's retry left the old offer](cancel-of-a-refused-edits-retry-leaves-the-offer.md)
 - [A cancel of a refused order's id ended another order](cancel-of-a-refused-id-ends-another-order.md)
 - [A cancel of a retry hid what had filled](cancel-of-a-retry-hides-what-filled.md)
 - [A cancel of two ended orders said that it took back both](cancel-of-ended-orders-says-it-took-back-two.md)
@@ -297,6 +294,7 @@ A file may still note a small limit of its fix.
 - [A member behind a slow link was sent the log over and over](core-thin-link-catch-up-stops-group.md)
 - [One stop barred a signer that cites no height for good](core-uncited-orders-stopped-for-good.md)
 - [A maker skipped the cancel delay with replacements that it withdrew](core-withdrawn-replacements-skip-cancel-delay.md)
+- [The client core's warnings and reasons did not reach Python or JavaScript](cores-reasons-do-not-reach-the-caller.md)
 - [A courier misjudges its line, and never leaves it](courier-misjudges-its-line.md)
 - [Crossing replacements jammed a market](crossing-replacements-jam-a-market.md)
 - [Two brokers that were cut off together had an order refused](cut-off-brokers-refuse-an-order.md)
@@ -343,6 +341,7 @@ A file may still note a small limit of its fix.
 - [An edit that met a fill in doubt never counted it](edit-in-doubt-never-counts-its-fill.md)
 - [An edit was placed after its key was revoked, or its market halted](edit-is-placed-after-a-revocation.md)
 - [An edit that still waited as an outage ended lost its turn](edit-loses-its-turn-at-a-healing.md)
+- [An edit never counted a fill that settled before its answer, or two edits back](edit-never-counts-a-fill-that-settled-first.md)
 - [A different edit passed for a repeat](edit-of-a-replacement-passes-for-a-repeat.md)
 - [An edit passed an earlier reduction, and the audit failed](edit-passes-an-earlier-reduction.md)
 - [One replacement spent the funds that were set aside for another](edit-spends-another-edits-funds.md)
@@ -356,6 +355,7 @@ A file may still note a small limit of its fix.
 - [An edit that had ended was answered as resting](ended-edit-is-answered-as-resting.md)
 - [An ended offer was read as open](ended-offer-is-read-as-open.md)
 - [An offer that had ended blocked its market for as long as a sweep held it](ended-offer-stays-tied.md)
+- [The example bot did less than its guide says](example-bot-does-less-than-its-guide.md)
 - [An expired grant left a bot's orders live, with no way to cancel them](expired-key-cannot-cancel.md)
 - [An expired key's open stream went on for up to 12 s](expired-key-keeps-its-stream.md)
 - [An expired key read its owner's orders](expired-key-reads-by-reducing.md)
@@ -369,6 +369,7 @@ A file may still note a small limit of its fix.
 - [Peers and clients never connected over a long link](far-peers-never-connect.md)
 - [A filled order had no fate while the seller's group was down](fate-needs-the-partner.md)
 - [Actions had no fate a minute after an overload](fates-outlast-an-overload.md)
+- [With a firm's fee, the last of a holding could never be sold](fee-bars-the-last-sale.md)
 - [A member that fetches a flood keeps only the flood](fetched-flood-pushes-out-history.md)
 - [A switch that fired after a stall stopped its markets again](fired-switch-stops-a-market-again.md)
 - [A first try could be dated in the future](first-try-dated-in-the-future.md)
@@ -437,6 +438,7 @@ A file may still note a small limit of its fix.
 - [A fresh statement failed to verify](fresh-statement-does-not-verify.md)
 - [Lowering the retention on a full archive deleted history within it](full-archive-loses-history.md)
 - [Clients could keep an operator from voting](full-house-bars-the-operator.md)
+- [After a pause, a hub with no time to spare stalled for over a minute](full-hub-stalls-for-a-minute.md)
 - [A key with funds uses up a short group's reserve](funded-cancels-use-up-a-reserve.md)
 - [An order's further fill passed an older order of its side](further-fill-passes-an-older-order.md)
 - [Another firm saw private orders, as their gateway](gateway-sees-private-orders.md)
@@ -461,6 +463,7 @@ A file may still note a small limit of its fix.
 - [An order that cited a future height outlived a stop](invented-height-outlives-a-stop.md)
 - [An ioc passed the best offer while that traded one lot](ioc-passes-offer-that-claims.md)
 - [An ioc traded after its expiry](ioc-trades-after-its-expiry.md)
+- [The JavaScript package does not allow for the program around it](javascript-does-not-allow-for-its-host.md)
 - [JavaScript's cursors skipped trades in silence](javascript-skips-trades.md)
 - [A size in JSON could be "200 lots"](json-gives-lots-for-a-size.md)
 - [One trade has different times in different clients](kb10-times-of-a-trade.md)
@@ -503,6 +506,7 @@ A file may still note a small limit of its fix.
 - [Lowering a last sale's fee changed its repeat, and showed a sealed order's key](last-sales-fee-was-fitted-unasked.md)
 - [A late approval of an asset said that its symbol was taken](late-approval-says-symbol-is-taken.md)
 - [A cancel-all that was signed late ended its own program's next quote](late-cancel-all-cites-next-quote.md)
+- [A cancel of an order that had filled said that no lots had](late-cancel-says-that-no-lots-filled.md)
 - [A late renewal left a switch half fired](late-renewal-leaves-a-switch-half-fired.md)
 - [A late renewal let an old disarming undo a later arming](late-renewal-lets-a-disarming-run.md)
 - [An order behind many own offers waited out the delay again and again](late-self-trade-delay-repeats-for-each-fill.md)
@@ -567,10 +571,12 @@ A file may still note a small limit of its fix.
 - [A later order went before a claim that waited](line-later-order-goes-first.md)
 - [Two keys made a small cross take a round trip for each order](line-match-stops-at-own-offer.md)
 - [A busy market on slow links sometimes refuses its line](line-refused-on-slow-links.md)
+- [A new asset failed every granted key's calls over all assets](listing-fails-a-granted-keys-calls.md)
 - [Three members' halt left a new successor open](listing-halt-misses-a-successor.md)
 - [A cancel fell back behind the orders that it had passed](load-cancel-loses-its-rank.md)
 - [A cancel's second copy waited 13 s behind refused orders](load-cancels-wait-behind-sleeping-orders.md)
 - [Two FIX orders overtook their funding](load-fix-buy-overtakes-sale-after-a-cancel.md)
+- [A question about a client id was stored as an order](look-up-is-stored-as-an-order.md)
 - [A look-up by client id waits for a try that its own cancel has barred](lookup-waits-for-a-try-that-is-barred.md)
 - [A race's loser waited for a sweep that it had not lost to](loser-waits-for-a-sweep.md)
 - [A race's losers were told that an offer had gone, and it stayed open](losers-told-gone-too-soon.md)
@@ -580,6 +586,7 @@ A file may still note a small limit of its fix.
 - [`market open` said that it waited for a group that had decided](market-open-says-it-waits.md)
 - [A market order was priced from a watched book of any age](market-order-is-priced-from-an-old-watch.md)
 - [A market order's repeat is misjudged](market-orders-repeat-is-misjudged.md)
+- [A market order's repeat never learnt that its first try was refused](market-orders-repeat-never-learns-of-a-refusal.md)
 - [A market stayed contended after a surge](market-stays-contended-after-a-surge.md)
 - [A match paired offers by price, whichever came first](match-pairs-by-price.md)
 - [A memo could change the direction of writing](memo-changes-direction.md)
@@ -688,6 +695,7 @@ A file may still note a small limit of its fix.
 - [Every local user could read the opening balances](outside-opening-balances-readable-by-all.md)
 - [Python's pass opened the whole account to its broker](outside-python-pass-opens-whole-account.md)
 - [A client cancelled an order that had come to rest in an overload](overload-cancels-an-order-that-rests.md)
+- [An overload still started appeals against partners that were about to answer](overload-starts-needless-appeals.md)
 - [An overloaded run on forty machines failed its audit](overloaded-run-failed-its-audit.md)
 - [A grant that was held up gave rights to a viewing key](overtaken-grant-promotes-viewing-key.md)
 - [Cancel-alls that spare every offer kept everyone from the book](overtaken-stops-hide-the-book.md)
@@ -704,6 +712,7 @@ A file may still note a small limit of its fix.
 - [The page does other than it showed](page-does-other-than-it-showed.md)
 - [The page erased an unseen answer, misnamed a late fill, and gave a false deadline](page-erases-unseen-answer.md)
 - [The page hid a trader's latest trades once older history was pruned](page-hides-kept-trades.md)
+- [The page gave no notice of a fill in an outage](page-misses-a-fill-in-an-outage.md)
 - [The page mixed up two keys between tabs](page-mixes-up-keys-between-tabs.md)
 - [The page signed an order after a later "Cancel all"](page-order-outlives-cancel-all.md)
 - [The page paid or ordered twice in an outage](page-pays-twice-in-an-outage.md)
@@ -741,6 +750,7 @@ A file may still note a small limit of its fix.
 - [A post-only edit that would take ended its old offer](post-only-edit-destroys-its-offer.md)
 - [A post-only order that has waited is refused as `group_unreachable`](post-only-refused-unasked-after-a-wait.md)
 - [Bytes from `prepare` could be admitted for 30 s](prepared-bytes-last-30-s.md)
+- [A proof of a limit passed a purchase that was dated after its expiry](proof-passes-a-purchase-after-its-expiry.md)
 - [Pruned history was called missing after a restart](pruned-history-called-missing.md)
 - [A tiny payment barred the export of all balances](pruned-pool-bars-the-export.md)
 - [A large batch heard of a partition late](python-big-batch-late-cutoff.md)
@@ -758,6 +768,7 @@ A file may still note a small limit of its fix.
 - [An order rested whole after its reduction was told that there was none](python-change-overtakes-its-order.md)
 - [Closing the Python client said that sent orders were not sent](python-close-says-nothing-was-sent.md)
 - [Python's `CutOff` comes late if its group ran for a moment](python-cutoff-comes-late.md)
+- [Python's client does not allow for the program around it](python-does-not-allow-for-its-host.md)
 - [The example maker could quote with no switch armed](python-example-maker-leaves-quotes.md)
 - [Python called a forgotten retry not found](python-forgotten-retry-not-found.md)
 - [Python's lists hid a fill that was in doubt](python-history-hides-in-doubt.md)
@@ -868,6 +879,7 @@ A file may still note a small limit of its fix.
 - [A seat was handed to a peer that had stopped](seat-is-handed-to-a-dead-peer.md)
 - [A seat is handed to a peer of another format](seat-is-handed-to-another-format.md)
 - [A key that joined a new asset lost the use of its seat](seated-key-joins-a-new-asset.md)
+- [A broker with no seat lets one asset's outage stall other markets](seatless-broker-blames-its-peer.md)
 - [A broker with no seat kept a session at a peer that was cut off](seatless-broker-keeps-a-session-at-a-bad-peer.md)
 - [A seatless broker with a slow clock called a good pass bad](seatless-relay-goes-by-own-clock.md)
 - [An edit of an unanswered edit ignored earlier fills](second-edit-ignores-fills.md)
@@ -875,6 +887,7 @@ A file may still note a small limit of its fix.
 - [Idle WebSocket sessions used up a member's files, or shut its HTTP API out](sessions-use-up-a-members-files.md)
 - [A reader of whole commits counted shared trades twice](shares-counted-twice-in-commits.md)
 - [One short disk beside a far member stopped new business](short-disk-beside-a-far-member.md)
+- [An edit that was placed too small was answered as resting](short-edit-is-answered-as-resting.md)
 - [One faulty member could have its group begin format 7 from the short export](short-export-is-taken.md)
 - [A short group stops itself with a checkpoint](short-group-dies-of-its-checkpoint.md)
 - [One silent group kept a short switch from firing in every market](short-switch-waits-for-every-market.md)
@@ -888,6 +901,7 @@ A file may still note a small limit of its fix.
 - [A price with a slipped digit passed if nothing faced it](slipped-digit-passes-an-empty-side.md)
 - [History was fetched in small pages from a member that was only far away](slow-keeper-gives-small-pages.md)
 - [A sweep that died on a slow network was given up with half its time left](slow-sweep-given-up-early.md)
+- [Watches of orders and balances could not be resumed](some-watches-cannot-resume.md)
 - [A spare that is many seconds behind was called ready](spare-far-behind-is-called-ready.md)
 - [A spare that was behind fetched three copies of what it lacked](spare-fetches-three-copies.md)
 - [Founders that split between two assets bar both](split-approvals-bar-both-assets.md)
@@ -895,6 +909,7 @@ A file may still note a small limit of its fix.
 - [Staging an upgrade fills a small disk](staging-fills-a-short-disk.md)
 - [A stop that outlasted a stall left out a new asset](stall-hides-a-new-asset-from-a-stop.md)
 - [A stalled book held up a batch's order in another market](stalled-group-holds-a-batchs-sound-order.md)
+- [A group that came back from a stall was sent all its requests again](stalled-group-is-sent-everything-again.md)
 - [A statement named no signer for a cancel-all](statement-hides-who-cancelled-all.md)
 - [A statement called an edited order "edit of ..."](statement-shows-an-edits-own-id.md)
 - [A statement from a time left out half of a later trade](statement-since-skips-a-trade.md)
@@ -936,6 +951,7 @@ A file may still note a small limit of its fix.
 - [No test ran a peer under the example unit's limits](unit-limits-were-never-tried.md)
 - [An unreadable `began-with` keeps a peer from starting](unreadable-began-with-stops-a-peer.md)
 - [A call that sent nothing got another action's id](unsent-call-gets-another-actions-id.md)
+- [An unsent order was called filled, if another with its client id differed only in its cost](unsent-order-of-another-cost-is-called-filled.md)
 - [After the upgrade, a retry of a full-size replacement was called another action](upgrade-disowns-full-size-retry.md)
 - [An upgrade lost halts and admissions, and cut newcomers off](upgrade-drops-listings-and-newcomers.md)
 - [An import forgot that an offer gave way to its owner's order](upgrade-forgets-that-an-offer-gives-way.md)
@@ -949,6 +965,7 @@ A file may still note a small limit of its fix.
 - [A key that "cannot transfer" emptied the account](user-trading-key-empties-account.md)
 - [Small withdrawals reached the issuer with no payer](user-withdrawals-lose-their-payer.md)
 - [`verify` ignored entries above a statement's header](verify-ignores-rows-above-the-header.md)
+- [A power cut could leave recent history on one member](vote-comes-before-history-is-synced.md)
 - [An order that had waited was both before and after another](waiter-is-both-before-and-after.md)
 - [A peer that was process 1 ignored a stop while it waited](waiting-container-ignores-stop.md)
 - [A waiting edit cost the bids of an outage their turn](waiting-edit-costs-saved-bids-their-turn.md)
@@ -960,8 +977,10 @@ A file may still note a small limit of its fix.
 - [A watch gave a sweep's leg as closed twice](watch-closes-a-sweeps-leg-twice.md)
 - [A watch of trades held one back, or gave one from before its call](watch-holds-back-a-trade.md)
 - [A watch showed an old order's fills going down](watch-of-old-order-goes-backwards.md)
+- [A watch of orders fell ever further behind](watch-of-orders-falls-behind.md)
 - [A watch sized an old order by its successor market's steps](watch-sizes-old-order-by-successors-steps.md)
 - [A watched book began with an empty side](watched-book-begins-with-an-empty-side.md)
+- [A watched book could be over 2.5 s behind, with no sign](watched-book-is-late-to-say-that-it-is-old.md)
 - [CCXT's watched ticker kept old sums](watched-ticker-keeps-old-sums.md)
 - [A watched ticker took an older trade for the last](watched-ticker-takes-an-older-trade.md)
 - [A wiped member starts in a newer format than its group](wiped-member-jumps-a-format.md)

@@ -71,6 +71,8 @@ impl Inbox {
     /// A probe that came `late` may have passed the messages before it, since each member has its own queue. They
     /// get as long again.
     pub fn note_sent(&mut self, last: u64, late: Millis, now: Millis) {
+        // It may only be our acknowledgement that was lost.
+        self.ack_at.get_or_insert(now + ACK_DELAY_MS);
         let due = now + late.min(UNREACHABLE_MS);
         if self.awaited.is_none_or(|it| it.0 <= self.applied || due < it.1) {
             self.awaited = Some((last, due));

@@ -216,3 +216,16 @@ fn a_late_probe_that_has_passed_its_messages_brings_no_repair() {
     assert!(network.said(0).iter().any(|it| matches!(it, Message::SentUpTo(_))));
     assert!(!network.said(1).iter().any(|it| matches!(it, Message::Lacking(_))));
 }
+
+#[test]
+fn a_probe_with_no_message_is_acknowledged_if_nothing_is_lacking() {
+    let mut network = Network::new(2, 0);
+    network.order(0, 1);
+    network.heal_and_check();
+    let said = network.said(1).len();
+    let probe = Envelope { to: GroupId(1), sequence: 0, ack: 0, message: Message::SentUpTo(2) };
+    network.inject(GroupId(0), probe);
+    network.run(RESEND_MS);
+    let answers = Vec::from_iter(network.envelopes(1).drain(said..).map(|it| (it.ack, it.message)));
+    assert_eq!(answers, [(2, Message::Ack)]);
+}
