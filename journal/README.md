@@ -55,6 +55,9 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1511 [A self-trade ends the newer order](1511-a-self-trade-ends-the-newer-order.md)
 - 1720 [Turns through an outage](1720-turns-through-an-outage.md)
 - 1721 [Later fills fail too](1721-later-fills-fail-too.md)
+- 1900 [No sweep passes an older offer](1900-no-sweep-passes.md)
+- 1901 [No turn ahead of a trade](1901-no-turn-ahead-of-a-trade.md)
+- 1902 [Claims follow the keeper's fills](1902-claims-follow-the-keepers-fills.md)
 
 ## Orders, edits, cancels and switches
 
@@ -82,6 +85,10 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 731 [A switch counts from its date](731-a-switch-counts-from-its-date.md)
 - 1700 [A switch is ahead of all that was escrowed after its time](1700-a-switch-is-ahead-of-later-orders.md)
 - 1701 [A veto for an edit that waits](1701-a-veto-for-a-waiting-edit.md)
+- 1920 [A reduction that waits in a cut](1920-a-reduction-that-waits-in-a-cut.md)
+- 1921 [An ask's last moment](1921-an-asks-last-moment.md)
+- 1940 [The ledger lowers a last sale's fee](1940-the-ledger-lowers-a-last-fee.md)
+- 2040 [A count has two parts](2040-a-count-has-two-parts.md)
 
 ## Client ids, retries and citations
 
@@ -101,6 +108,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1566 [One rule for brokers that are reached by URL](1566-one-rule-for-brokers-by-url.md)
 - 1630 [No client lowers a fee unasked](1630-no-client-lowers-a-fee-unasked.md)
 - 1800 [What counts as an earlier try](1800-what-counts-as-an-earlier-try.md)
+- 1941 [A cancel by a client id that two orders may have](1941-a-cancel-by-a-name-that-two-may-have.md)
 
 ## Sweeps and races
 
@@ -234,6 +242,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1620 [A least age for history](1620-a-least-age-for-history.md)
 - 1760 [Coming back under load](1760-coming-back-under-load.md)
 - 1761 [Behind, by time](1761-behind-by-time.md)
+- 2000 [A file that has not been measured](2000-a-file-that-has-not-been-measured.md)
 
 ## Members, keys and leases
 
@@ -344,6 +353,10 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1780 [A valve that is driven by load](1780-a-valve-driven-by-load.md)
 - 1820 [What a flood may cost](1820-what-a-flood-may-cost.md)
 - 1840 [Every timeout that calls somebody absent, and what it starts](1840-every-timeout-and-what-it-starts.md)
+- 1870 [After a stall of the hub](1870-after-a-stall-of-the-hub.md)
+- 1961 [What no rule can keep from a flood](1961-what-no-rule-can-keep.md)
+- 1980 [A late group orders each copy once](1980-a-late-group-orders-each-copy-once.md)
+- 1981 [The tests of overload on many seeds](1981-the-tests-of-overload-on-many-seeds.md)
 
 ## Processor time and memory
 
@@ -402,6 +415,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1610 [Figures that left the manual](1610-figures-that-left-the-manual.md)
 - 1501 [What format 8's first fixes cost](1501-what-format-8s-first-fixes-cost.md)
 - 1640 [Format 8 on forty machines](1640-format-8-on-forty-machines.md)
+- 1871 [Format 8 on forty machines again](1871-format-8-on-forty-machines-again.md)
 
 ## Clients, and what they verify
 
@@ -491,6 +505,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1031 [The suites on real peers, on the one book](1031-the-suites-on-real-peers.md)
 - 1350 [Two tests that depended on luck](1350-two-tests-that-depended-on-luck.md)
 - 1842 [Tests that failed only under load](1842-tests-that-failed-under-load.md)
+- 1960 [The checks that were put back](1960-the-checks-that-were-put-back.md)
 
 ## The outside checker, and testers' runs
 
@@ -508,6 +523,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1032 [Which of the old matching's bugs are gone, seen from outside](1032-which-old-bugs-the-one-book-ends.md)
 - 1201 [The checker's rare failures](1201-the-checkers-rare-failures.md)
 - 1460 [The outside check of format 7](1460-the-outside-check-of-format-7.md)
+- 2020 [Every bug of release 0.7.0, and what became of it](2020-every-row.md)
 
 ## Second readings of changed checks
 
@@ -525,6 +541,8 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1450 [The earlier testers' scripts, on format 7](1450-the-earlier-testers-scripts.md)
 - 1841 [A second reading of the recorded load's checker](1841-a-second-reading-of-the-recorded-load.md)
 - 1860 [A second reading of the changed tests and promises](1860-a-second-reading-of-changed-tests.md)
+- 2041 [A second reading of the last checker](2041-a-second-reading-of-the-last-checker.md)
+- 2060 [A second reading of the last changed tests and promises](2060-a-second-reading.md)
 
 ## The manual
 

@@ -95,6 +95,7 @@ The file says which case is left.
 - [A flood that history drops anyway pushes out what it should keep](passing-requests-flush-a-retention.md)
 - [A replacement that never trades can hold up later takers](place-holds-up-takers-at-no-cost.md)
 - [A sale that meets a stalled group's lapsed bid comes out short](sale-meets-a-stalled-groups-bid.md)
+- [A bid that had been answered as saved closed as contended](saved-bid-is-closed-as-contended.md)
 - [Brokers never left a member that dropped only seals](seal-dropper-is-never-left.md)
 - [Self-trades upset the upgrade from format 7](self-trades-upset-the-upgrade-from-7.md)
 - [A sweep's last attempt leaves no time for an appeal](sim-forging-group-delays-a-sweep.md)
@@ -582,6 +583,7 @@ A file may still note a small limit of its fix.
 - [A race's losers were told that an offer had gone, and it stayed open](losers-told-gone-too-soon.md)
 - [A seller that loses a race can prove nothing](losing-seller-has-no-proof.md)
 - [A link that loses packets is slow to get its courier](lossy-link-is-slow-to-get-its-courier.md)
+- [One lost acknowledgement stopped a market](lost-acknowledgement-stops-a-market.md)
 - [A maker could call off an admitted edit](maker-calls-off-an-admitted-edit.md)
 - [`market open` said that it waited for a group that had decided](market-open-says-it-waits.md)
 - [A market order was priced from a watched book of any age](market-order-is-priced-from-an-old-watch.md)
@@ -753,6 +755,7 @@ A file may still note a small limit of its fix.
 - [A proof of a limit passed a purchase that was dated after its expiry](proof-passes-a-purchase-after-its-expiry.md)
 - [Pruned history was called missing after a restart](pruned-history-called-missing.md)
 - [A tiny payment barred the export of all balances](pruned-pool-bars-the-export.md)
+- [A purchase passed a claim that was held back](purchase-passes-a-claim-that-follows.md)
 - [A large batch heard of a partition late](python-big-batch-late-cutoff.md)
 - [One broker could make every Python call raise](python-broker-error-becomes-yours.md)
 - [Python called a genuine fill in an added asset forged](python-calls-a-genuine-fill-forged.md)
@@ -869,7 +872,6 @@ A file may still note a small limit of its fix.
 - [A sale at the end of a cut missed the price of an answered bid](sale-at-the-end-of-a-cut-misses-a-bid.md)
 - [A sale was refused for a bid that had been cancelled](sale-is-refused-for-a-cancelled-bid.md)
 - [A call at another broker got the owner's private answer](same-url-at-another-broker.md)
-- [A bid that had been answered as saved closed as contended](saved-bid-is-closed-as-contended.md)
 - [A bid that was saved in a cut waits at the healing, and is passed](saved-bid-waits-and-is-passed.md)
 - [One member that dropped seals barred every taker of an honest broker](seal-dropper-bars-all-takers.md)
 - [A sealed cancel by client id showed the hidden key](sealed-cancel-shows-key.md)

@@ -1,6 +1,6 @@
 # A bid that had been answered as saved closed as contended
 
-**Fixed.** It came with [the line](../1510-one-line-for-each-book.md). A tester found it with `record9-saved-bid-is-closed-as-contended`.
+**Partly fixed.** It came with [the line](../1510-one-line-for-each-book.md). A tester found it with `record9-saved-bid-is-closed-as-contended`.
 
 **How it showed.** A gtc bid waited behind a sweep's picks, and its keeper was paused for 6 s. The sender answered it as resting. The keeper came back with its book up, and refused the bid since those picks were too old.
 

@@ -241,7 +241,7 @@ impl Exchange {
         };
         let trades = picks.picks.iter().zip(self.escrows_of(picks)?).map(trade).collect();
         self.reserve_all((claim, &open), picks, out);
-        self.keeper.kept(book).last_fills.note_claim(claim);
+        self.keeper.kept(book).last_fills.note_claim(claim, earlier);
         earlier.inspect(|earlier| self.cx.engine.follow(book.market, *earlier, claim));
         self.cx.grant(claim, trades, out);
         Some(claim)

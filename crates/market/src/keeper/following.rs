@@ -13,8 +13,13 @@ pub struct LastFills {
 }
 
 impl LastFills {
-    pub fn note_claim(&mut self, claim: FillId) {
+    /// A claim that follows an `earlier` fill fails with it, and any later purchase may have passed its asks.
+    pub fn note_claim(&mut self, claim: FillId, earlier: Option<FillId>) {
         self.claim = Some(claim);
+        if let Some(earlier) = earlier {
+            while self.own.pop_front_if(|(it, _)| *it <= earlier).is_some() {}
+            self.own.push_front((earlier, Ticks::MAX));
+        }
     }
 
     /// If it failed, its lots would come back as an ask, or as bids for the asks up to `reach`.
@@ -36,4 +41,16 @@ impl LastFills {
     pub fn ahead_of_sweep(&self) -> impl Iterator<Item = FillId> {
         self.claim.into_iter().chain(self.own.back().map(|(fill, _)| *fill))
     }
+}
+
+#[test]
+fn a_claim_follows_whatever_an_earlier_one_follows() {
+    let fill = |home, sequence| FillId { home: harbourline_types::GroupId(home), sequence };
+    let (mut last, sale) = (LastFills::default(), fill(0, 1));
+    last.note_own(sale, 100);
+    assert_eq!([100, 101].map(|price| last.ahead_of_claim(price)), [Some(sale), None]);
+    last.note_claim(fill(1, 1), Some(sale));
+    assert_eq!(last.ahead_of_claim(101), Some(sale));
+    last.note_end(sale);
+    assert_eq!(last.ahead_of_claim(100), None);
 }
