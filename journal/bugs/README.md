@@ -103,7 +103,6 @@ The file says which case is left.
 - [Slow sweeps appealed to the panel, and that collapsed the network](slow-sweeps-appeal-and-collapse.md)
 - [A sound order is refused as `superseded` just after another program's refusal](sound-order-superseded-after-refusal.md)
 - [Millions of offers that expired together aborted takers](stress-kb21-mass-expiry.md)
-- [Founders that split between two numbers barred the symbol](two-numbers-for-one-symbol.md)
 - [An upgrade stops a large book for long, and its command can fail as it succeeds](upgrade-is-slow-and-its-command-fails.md)
 - [A fill that crossed an upgrade kept its locks until its partner had upgraded](upgrade-keeps-locks-until-the-partner-follows.md)
 - [Groups that had upgraded served no client until over half had](upgrade-waits-for-half-of-the-groups.md)
@@ -436,6 +435,7 @@ A file may still note a small limit of its fix.
 - [Freqtrade bought twice after a group paused](freqtrade-buys-twice-after-a-pause.md)
 - [With a broker's fee, Freqtrade could not sell what it had bought](freqtrade-cannot-sell-with-a-fee.md)
 - [Freqtrade bought 0.1 BTC and sold 0.16](freqtrade-sells-more-than-it-bought.md)
+- [After one pause, fresh sales were refused as expired](fresh-sale-is-refused-as-expired.md)
 - [A fresh statement failed to verify](fresh-statement-does-not-verify.md)
 - [Lowering the retention on a full archive deleted history within it](full-archive-loses-history.md)
 - [Clients could keep an operator from voting](full-house-bars-the-operator.md)
@@ -947,6 +947,7 @@ A file may still note a small limit of its fix.
 - [A copy of a directory of format 5 started beside its twin](twin-check-skipped-at-the-upgrade.md)
 - [A maker that moved both quotes at once lost its bid](two-edits-sent-together-lose-a-quote.md)
 - [Two members that are rebuilt at new addresses never rejoin](two-moved-members-never-rejoin.md)
+- [Founders that split between two numbers barred the symbol](two-numbers-for-one-symbol.md)
 - [Two replacements drop the auditor](two-replacements-drop-the-auditor.md)
 - [A proof of a cancel that never was said that history is not kept](uncancelled-order-called-pruned.md)
 - [The systemd unit cannot start a peer that was set up by the manual](unit-cannot-find-the-genesis-file.md)

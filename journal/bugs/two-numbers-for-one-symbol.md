@@ -1,6 +1,6 @@
 # Founders that split between two numbers barred the symbol
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** a reading of the fix for [a split under one number](../591-giving-up-a-group-number.md).
 
@@ -11,7 +11,7 @@
 **Fix.** A newcomer is hopeless once more founders than a quorum can spare back its symbol or key under a lower number. The higher number is then given up, and its backers can approve the lower. Rows hold the proposals.
 Having each founder abstain at once would let one over-faulted founder use up all the numbers.
 
-**Left.** A split among three numbers or more may have no such majority. The operators then approve any other asset under the numbers to drop. `known_issue_founders_that_split_between_three_numbers_for_one_symbol_admit_nothing` is expected to fail.
+**Three numbers or more.** At first only the backers of one lower number were counted, and such a split may have too few. Those of all lower numbers now count, each founder once. The test is `founders_that_split_between_three_numbers_for_one_symbol_give_the_highest_up`, which was an expected failure.
 
 **Test.** `founders_that_split_between_two_numbers_for_one_symbol_give_the_higher_up` and `one_founder_that_proposes_a_pending_symbol_again_uses_up_no_number`.
 

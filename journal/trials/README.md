@@ -242,5 +242,3 @@ The valve ([1251](../1251-a-valve.md)) is now in the program, so `valve.patch` i
 `bytes-after-a-stall.patch` counts what a group orders and sends by kind, and how much of that is copies ([1870](../1870-after-a-stall-of-the-hub.md)).
 
 These apply to `7f91e5e9` ([1981](../1981-the-tests-of-overload-on-many-seeds.md)). `trace-a-member.patch` prints what one simulated member spends its time on, with `XT` as its number plus one. `shared-window.patch` has a hub's partners' orders share its window. `no-copies-in-an-overload.patch` sends nothing again when a route to an overloaded group closes.
-
-`three-numbers.patch` ends [a split between three numbers for one symbol](../bugs/two-numbers-for-one-symbol.md), by counting the backers of all lower numbers. The expected failure passes with it. There was no time to finish the suites of the ledger and the simulator.

@@ -118,6 +118,10 @@ impl Links {
         self.each.get(&to)?.outbox.round_trips.quickest()
     }
 
+    pub fn distance(&self, to: GroupId, now: Millis) -> Option<Millis> {
+        self.each.get(&to)?.outbox.round_trips.distance(self.running.at(now))
+    }
+
     pub fn applied(&self, from: GroupId) -> u64 {
         self.each.get(&from).map_or(0, |link| link.inbox.reached().1)
     }

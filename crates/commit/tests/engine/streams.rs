@@ -229,3 +229,16 @@ fn a_probe_with_no_message_is_acknowledged_if_nothing_is_lacking() {
     let answers = Vec::from_iter(network.envelopes(1).drain(said..).map(|it| (it.ack, it.message)));
     assert_eq!(answers, [(2, Message::Ack)]);
 }
+
+#[test]
+fn one_slow_answer_after_a_lull_does_not_make_a_group_distant() {
+    let mut network = Network::new(2, 0);
+    for delay in [1, 800] {
+        network.delay = delay;
+        network.order(0, 1);
+        network.heal_and_check_after(12_000);
+    }
+    let engine = &network.ledgers[0].engine;
+    assert!(engine.round_trip_to(GroupId(1)) > Some(1_500));
+    assert!(matches!(engine.distance_to(GroupId(1), network.now), Some(..100)));
+}

@@ -10,7 +10,7 @@
 use crate::exchange::Exchange;
 use harbourline_types::{Asset, Digest, Genesis, GroupId, Newcomer, Output, Panel, Record};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// In place of the digest that a founder has spoken for. It says so by a newcomer with no symbol.
 const GIVEN_UP: Digest = Digest::ZERO;
@@ -63,21 +63,20 @@ impl Admissions {
     }
 
     /// Those of `proposed` that can get no quorum, since too many founders have approved the same symbol
-    /// or key under a lower number, which `own` has not given up.
+    /// or key under lower numbers, which `own` has not given up.
     fn barred(
         &self,
         (genesis, own): (&Genesis, GroupId),
         proposed: &BTreeMap<Digest, Newcomer>,
     ) -> Vec<Digest> {
         let spare = genesis.founders().count() - Panel::full(genesis).quorum();
-        let strong = Vec::from_iter(proposed.iter().filter_map(|(digest, it)| {
-            let is_strong = self.count_backers(it.group, digest) > spare;
-            (is_strong && !self.has_given_up(own, it.group)).then_some(it)
-        }));
         let is_barred = |it: &Newcomer| {
-            strong
-                .iter()
-                .any(|by| by.group < it.group && it.check_beside(by.group, &by.asset).is_err())
+            let lower = proposed.values().filter(|by| {
+                by.group < it.group
+                    && it.check_beside(by.group, &by.asset).is_err()
+                    && !self.has_given_up(own, by.group)
+            });
+            BTreeSet::from_iter(lower.flat_map(|by| self.backers(by))).len() > spare
         };
         proposed.iter().filter(|(_, it)| is_barred(it)).map(|(digest, _)| *digest).collect()
     }

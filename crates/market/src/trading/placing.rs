@@ -71,7 +71,7 @@ impl Exchange {
     /// A sender must hear of an ask's expiry before that comes, or it could not date a trade in time (D14).
     fn least_life(&self, limit: &Limit) -> Millis {
         let (side, other) = self.cx.half(limit.market);
-        let trip = self.cx.engine.round_trip_to(other).filter(|_| side == Side::Sell);
+        let trip = self.cx.engine.distance_to(other, self.cx.now).filter(|_| side == Side::Sell);
         trip.unwrap_or(0).min(self.cx.genesis.timings.longest_fence_ms())
     }
 

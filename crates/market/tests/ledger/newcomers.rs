@@ -285,10 +285,8 @@ fn founders_that_split_between_two_numbers_for_one_symbol_give_the_higher_up() {
     assert!(s.joined(0) == ["TIN"], "neither joins");
 }
 
-/// journal/bugs/two-numbers-for-one-symbol.md
 #[test]
-#[should_panic(expected = "none joins")]
-fn known_issue_founders_that_split_between_three_numbers_for_one_symbol_admit_nothing() {
+fn founders_that_split_between_three_numbers_for_one_symbol_give_the_highest_up() {
     let files = [TIN, LEAD, GroupId(FOUNDERS + 2)].map(|number| newcomer(number, "TIN"));
     let mut s = network();
     for (founders, file) in [&[0][..], &[1], &[2, 3]].into_iter().zip(&files) {
