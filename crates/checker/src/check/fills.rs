@@ -94,11 +94,13 @@ pub fn limits_kept(view: &View, tally: &mut Tally) {
         for paid in &act.trades {
             let (did, trade) = (paid.did, paid.trade);
             let is_maker = (trade.offer.order == *id) != trade.offer_is_taker.is_set();
+            // A take that has no claim is the `offer` of a fill that its keeper opens (D6).
+            let other = if trade.offer.order == *id { trade.claimant } else { trade.offer };
             let kept = legs.get(act.leg_of(paid)).is_some_and(|(limit, offers)| {
                 limit.allows(did)
                     && paid.party.owner == act.request.owner
                     && (!is_maker || did.price == limit.price)
-                    && (offers.is_empty() || offers.contains(&trade.offer.order))
+                    && (offers.is_empty() || offers.contains(&other.order))
             });
             require!(tally, kept, "{id:?} signed {legs:?}, and got {trade:?}");
         }
