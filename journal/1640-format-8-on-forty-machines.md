@@ -99,3 +99,7 @@ We did not check that the killed machine had a spare at work, which the bad run 
 ## What stands in the way
 
 A p99 of 0.8 s needs the hub's rounds near 45 ms, and so about half of its loop's work or a core that it does not share. [Its bytes](1641-certificates-on-demand.md) are spread over five kinds, of which the largest is a third. All three changes together took its loop from 0.33 to 0.27 of a core, and an action's bytes from 3,900 to 3,150.
+
+## Ten minutes
+
+With 2 million offers, `576ca60c` gave 1,499 / 6,324, and 9.7% of takers failed. The largest peer had 1,561 MB. With no fault, one lock lasted 10.4 s and 8 cancels were refused. The replay [missed 114,173 late fills](bugs/replay-misses-late-fills.md).

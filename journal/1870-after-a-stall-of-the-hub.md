@@ -1,6 +1,6 @@
 # After a stall of the hub
 
-**After a stall of 5 s, most of what the busiest group ordered was copies. With those gone, it comes back in about 4 s at 60% of the peak, where 0.7.0 takes 10. At the peak it still does not come back while the load lasts.** What is left there is the appeals of some 4,000 fills.
+**After a stall of 5 s, most of what the busiest group ordered was copies. With those gone, it comes back in about 4 s at 60% of the peak, where 0.7.0 takes 10. At the peak it [takes about 10 s](1871-format-8-on-forty-machines-again.md#faults-and-sweeps-at-the-peak), and longer on slower machines.** What is left there is the appeals of some 4,000 fills.
 
 ## The questions
 
@@ -35,7 +35,7 @@ A ledger guessed from acknowledgements whether its messages were lost. If one en
 
 | Set | Change, each on top of those above it in its set | After | Longest lock, s | Bytes for an action |
 |---|---|---|---|---|
-| 1 | None | 80% or more | 22.0 | 9,262 |
+| 1 | None | Not kept, but 89% before that | 22.0 | 9,262 |
 | 1 | Records stay 12 s, and watches 30 | 78% | 16.1 | 7,244 |
 | 1 | Backup senders may wait 5 s | 80% | 15.1 | 7,589 |
 | 1 | Blocks of 48 KiB | 79% | 18.6 | 7,995 |

@@ -24,7 +24,7 @@ At 0.5 s its clients crowd the working members for much of the surge. With [the 
 
 ## Takers that fill
 
-The test compared the worst of three surges with one calm run. It now compares the mean of five such worst ones with the mean of seven calm runs, against the same 70%. All 15 must reach the 55% that three had to. Format 6's processors give 74%, and today's 81%, so a change can still tip it.
+The test compared the worst of three surges with one calm run, and failed so once copies were spared. It now compares the mean of five such worst ones with the mean of seven calm runs, against the same 70%. All 15 must reach the 55% that three had to. Format 6's processors give 74%, and today's 81%, so a change can still tip it.
 
 ## Blocks of 48 KiB
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-No test, checker or promise may be changed to match a failing run. A wrong test is replaced by one as strict, and someone who did not write the change checks it. This is that check, of `d631d1ef` to `4b72ff17`. It was all done by reading. Nothing was built or run, so every figure is its author's.
+No test, checker or promise may be changed to match a failing run. A wrong test is replaced by one as strict, and someone who did not write the change checks it. This is that check, of `d631d1ef` to `adb244af`. It was all done by reading. Nothing was built or run, so every figure is its author's.
 
 **Two things were loosened to match a run: a surge's 500 ms, and a sentence of O8.** Three more were changed after a failure, for sound reasons. Several promises are narrower. The outside checker lags three new rules, and can raise false flags.
 
@@ -45,7 +45,8 @@ One line of [the promises](../docs/promises.md) has changed. The others are in t
 | A last sale's lower fee, in the checker and the audit | Looser, with a sound reason, but too wide | Neither asks whether the account was emptied. So any sale may pay up to a step of size less in fees. |
 | `Time` in a book, which nobody listed | Looser, with a sound reason, but too wide | The audit believes the keeper for 10 minutes, and the checker's book altogether. So the audit passes a keeper that ends offers that much early, and [its page](../docs/audit.md) does not say so. `Heard(0)` is believed too. |
 | A newcomer's switch fires on fewer words | Looser, with a sound reason, but too wide | That is L9. But one repeated call to each founder, at any time in history, excuses every firing. |
-| The audit lets a bid be entered again, not listed | Looser, with a sound reason, but too wide | That is D18. It does not ask that the book had refused the bid. |
+| The audit lets a bid be entered again | Looser, with a sound reason, but too wide | That is D18. It does not ask that the book had refused the bid. |
+| `Heard(0)` ends the delays of a sender's ends, in the audit | Looser, with a sound reason | That is D18 too. The sender has already ended those bids. |
 | The audit skips a filled order's entry, not listed | Looser, with a sound reason | It has nothing left to enter. |
 | A stop counts only against later picks; an interim `Reduced`; a warned bid's wait; a switch's veto on either side; a setting that keeps its time | Looser, with a sound reason | Each follows its rule in D13 or D18. |
 | `check_own_offers` goes by the first sending | Looser, with a sound reason | A repeat gets the first answer. |
@@ -74,7 +75,7 @@ One line of [the promises](../docs/promises.md) has changed. The others are in t
 
 | Where | Why |
 |---|---|
-| The checker, on an ask that is refused as `expired` | It wants the expiry to have come, and the ledger now refuses a round trip sooner. A fifth of the checker's quotes have an expiry, from 100 ms on, and a round trip can count for up to 2 s. So a fault or a busy machine can raise a false flag. |
+| The checker, on an ask that is refused as `expired` | It wants the expiry to have come, and the ledger now refuses a round trip sooner. A fifth of the checker's quotes have an expiry, from 100 ms on. A later change goes by the groups' distance, and no longer by a round trip that a stall has stretched. That makes a false flag rarer, but an ask that is held up until its last moments still raises one. |
 | The checker, on an ask that a sender's clock ends | It allows the other group's time only for bids. |
 | The checker, on a saved bid that is entered again | "Entered as signed" allows each order once. It takes a cut beside a sweep. |
 | The surge's new expected failure | One rate of six shows it. Any change that deals the runs anew can make it pass, which fails the suite. The takers' 74% against 70% can tip too. |
@@ -84,5 +85,6 @@ One line of [the promises](../docs/promises.md) has changed. The others are in t
 ## Not reached
 
 - The audit's rules were read as differences, and not against all of the manual.
-- New tests that replace nothing were only skimmed, and so were the bytes of the vectors.
+- New tests that replace nothing were only skimmed. The bytes of the vectors were not read.
+- Whether the checker always sees a book as down before `Heard(0)` ends a delay. If not, it flags that end as early.
 - The rest of the `record10` checker, which [2041](2041-a-second-reading-of-the-last-checker.md) has read.

@@ -8,13 +8,13 @@
 
 - The first member [had not caught up](hub-refuses-while-a-member-returns.md). It replayed its whole log, deaf to its mates, at 1.7 times real time, and then threw that away for their checkpoint. It fetched one answer at a time.
 - Once it had all, it waited 3 s for a member that it had heard from, though that one was gone by then.
-- After its own stall the hub took all 59 other groups to be out of reach, twice. That [is fixed](own-stall-is-counted-against-others.md), and the run has not been made again.
+- After its own stall the hub took all 59 other groups to be out of reach, twice. That [is fixed](own-stall-is-counted-against-others.md), and [on forty machines](../1871-format-8-on-forty-machines-again.md#faults-and-sweeps-at-the-peak) the hub no longer stops, though a lock lasted 11.4 s.
 
 **Fix.** [Entry 1760](../1760-coming-back-under-load.md). The member asks for a checkpoint while it replays, and the others make a fresh one at full speed. It fetches while its ledger runs. Each mate says at once what it knows of the member's past, so one that goes later is not waited for.
 
 **Cost.** More restarts leave a gap in the member's history, which it must fetch before it is ready. A liar can bring about a checkpoint once a minute, where it could once in five.
 
-**What stays.** The script still fails on cores so busy that the hub's members get 0.15 of one each. The member then works after 17 to 21 s, where it took 33, and reads go unanswered for 14 to 22 s, partly while the group commits. That has no test.
+**What stays.** The script passes on quiet cores, three times in three. It still fails on cores so busy that the hub's members get 0.15 of one each. The member then works after 17 to 21 s, where it took 33, and reads go unanswered for 14 to 22 s, partly while the group commits. That has no test.
 
 A mate that connects and then says nothing at all is still waited for, for 3 s. It cannot be told from one that is paused and holds this member's last block.
 

@@ -12,7 +12,9 @@
 
 **Tests.** `commit` `slowness::slow_sweeps_end_with_no_appeal` and `a_partner_that_talks_and_stalls_holds_no_lock_for_ten_seconds`, and `sim` `drill::lateness`.
 
-**The script still fails, and on a starved host locks are longer than before.** These are debug builds on five cores of a machine with a load of 100 on 32, one run each on one seed. The script wants a release build and six quiet cores, and has not had them.
+On six quiet cores the script [passes three seeds of three](../1871-format-8-on-forty-machines-again.md#scripts-on-quiet-cores).
+
+**It fails on a starved host, where locks are longer than before.** These are debug builds on five cores of a machine with a load of 100 on 32, one run each on one seed.
 
 | | Longest lock, s | Fills | Takers failed |
 |---|---|---|---|
