@@ -543,6 +543,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 1860 [A second reading of the changed tests and promises](1860-a-second-reading-of-changed-tests.md)
 - 2041 [A second reading of the last checker](2041-a-second-reading-of-the-last-checker.md)
 - 2060 [A second reading of the last changed tests and promises](2060-a-second-reading.md)
+- 2061 [What testers found in the last fixes](2061-what-testers-found-in-the-fixes.md)
 
 ## The manual
 
