@@ -82,6 +82,23 @@ async def test_reads_of_an_order_that_is_closing_name_it(dev: Dev, trader: NewTr
     await stop
 
 
+async def test_lists_books_and_proofs_name_it(dev: Dev, trader: NewTrader) -> None:
+    maker, taker = await trader(dev.urls[:8]), await trader(dev.urls[4:8])
+    offer = await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+    async with asyncio.timeout(120), aclosing(maker.watch_order_book(MARKET)) as books:
+        async with in_doubt(dev, maker, taker) as fills:
+            assert (await maker.prove("limit", offer.id)).in_doubt == fills
+            lists = maker.fetch_my_trades, maker.fetch_trades, maker.fetch_ohlcv, maker.fetch_orders
+            assert [(await it(MARKET)).in_doubt for it in lists] == [fills] * 4
+            assert (await maker.fetch_orders(MARKET))[0].in_doubt == fills
+            async with aclosing(maker.fetch_history("BTC")) as changes:
+                assert (await anext(changes)).balance.in_doubt == fills
+            assert (await anext(books)).in_doubt == fills
+        while (await anext(books)).in_doubt:
+            pass
+    assert (await maker.prove("limit", offer.id)).in_doubt == ()
+
+
 async def test_watches_name_it_until_it_settles(dev: Dev, trader: NewTrader) -> None:
     maker, taker = await trader(dev.urls[:8]), await trader(dev.urls[4:8])
     await maker.create_order(MARKET, "limit", "sell", 1, 1000)

@@ -449,6 +449,28 @@ async def test_two_liars_keep_no_whole_fill_from_its_taker(
         assert len(proved(dev, await taker.fetch_fill(bought.trades[1].place))) == 2
 
 
+@pytest.mark.parametrize("liars", [1, 2])
+async def test_nor_do_they_pass_a_makers_share_off_as_the_fill(
+    dev: Founded, trader: NewTrader, liar: Liar, liars: int
+) -> None:
+    async def give_the_share(call: Call) -> None:
+        await call.reply({"Fetched": share | {"token": call.body["token"]}})
+
+    async with lying(dev.urls[5]) as second:
+        other, small = await trader(), await trader([liar.url])
+        taker = await trader([*[liar.url, second.url][:liars], dev.urls[9]])
+        for maker in (other, small):
+            await maker.create_order(MARKET, "limit", "sell", 1, 1000)
+        bought = await taker.create_order(MARKET, "limit", "buy", 2, 1000, time_in_force="IOC")
+        place = bought.trades[1].place
+        assert len(proved(dev, await small.fetch_fill(place))) == 1
+        token = liar.calls("Among")[-1].body["token"]
+        fetched = (it["Fetched"] for it in reversed(liar.seen) if "Fetched" in it)
+        share = next(it for it in fetched if it["token"] == token)
+        liar.instead = second.instead = {"Records": denying("private"), "Among": give_the_share}
+        assert len(proved(dev, await taker.fetch_fill(place))) == 2
+
+
 async def test_a_viewing_key_reads_and_cannot_trade(dev: Founded, trader: NewTrader) -> None:
     owner, key = await trader(), hl.Key.generate()
     await owner.grant_viewing_key(key.public, ["BTC"])

@@ -4,11 +4,13 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, suppress
+from functools import partial
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from conftest import Dev, NewTrader
+from forger import cut
 from liar import (
     Call,
     Handler,
@@ -16,6 +18,7 @@ from liar import (
     Liar,
     Lie,
     after,
+    changing,
     denying,
     keeping,
     lying,
@@ -259,3 +262,86 @@ async def test_no_liar_hides_the_claims_on_an_offer_that_has_ended(
             await (await trader([liars[0].url])).fetch_claims(offer.id)
         reader = await trader([*(it.url for it in liars), dev.urls[5]])
         assert len(await reader.fetch_claims(offer.id)) == 2
+
+
+async def test_two_liars_do_not_outvote_a_slow_broker_about_a_balance(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    async with lying(dev.urls[0]) as one, lying(dev.urls[8]) as other:
+        client = await trader([one.url, other.url, liar.url])
+        one.instead["Holdings"] = other.instead["Holdings"] = denying("private")
+        liar.instead["Holdings"] = after(3)
+        assert (await client.fetch_balance(["EUR"]))["EUR"].total == 100_000
+        assert one.calls("Holdings")
+
+
+async def test_two_brokers_that_call_a_group_unreachable_keep_no_cancel_from_the_others(
+    dev: Dev, trader: NewTrader, liar: Liar
+) -> None:
+    async with lying(dev.urls[0]) as other:
+        client = await trader([liar.url, other.url, dev.urls[1]])
+        order = await client.create_order(MARKET, "limit", "sell", 1, 9000)
+        liar.instead["request"] = other.instead["request"] = denying("group_unreachable")
+        assert (await client.cancel_order(order.id)).released_lots == 1000
+        assert liar.calls("request")[1:] or other.calls("request")
+
+
+async def test_an_answer_does_not_wait_for_a_stuck_call_in_its_request(
+    trader: NewTrader, liar: Liar
+) -> None:
+    async def hide_the_last(call: Call) -> None:
+        if call.ids[1:] and not stuck:
+            stuck.append(call.ids[-1]["tag"])
+        await call.relay()
+
+    def is_shown(record: Json) -> bool:
+        return not any(tag in str(record) for tag in stuck)
+
+    client, stuck = await trader([liar.url]), list[str]()
+    ask = partial(client.create_order, MARKET, "limit", "sell", "0.1", 9000, time_in_force="PO")
+    liar.instead["request"] = hide_the_last
+    liar.lie = changing(lambda all: [part for it in all for part in cut(it, is_shown)])
+    waiting = {asyncio.ensure_future(ask()) for _ in range(10)}
+    while len(waiting) > 1:
+        done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+        assert {it.result().status for it in done} == {"open"}
+    liar.heal()
+    (last,) = await asyncio.gather(*waiting)
+    assert (last.status, [last.id.split("-")[2]]) == ("open", stuck)
+
+
+async def test_a_long_batch_ends_once_its_group_is_out_of_reach(
+    trader: NewTrader, liar: Liar
+) -> None:
+    client = await trader([liar.url], timeout=2)
+    await client.fetch_balance()
+    liar.instead["request"] = silence
+    asks = [hl.OrderRequest(MARKET, "sell", "0.001", 9000, "PO")] * 3000
+    outcomes = await asyncio.wait_for(client.batch(asks), 60)
+    sent = {id["tag"] for call in liar.calls("request") for id in call.ids}
+    unknown = {it.id.split("-")[2] for it in outcomes if isinstance(it, hl.OutcomeUnknown)}
+    assert set() < sent <= unknown
+    assert len(unknown) + sum(isinstance(it, hl.Unavailable) for it in outcomes) == 3000
+
+
+@pytest.mark.parametrize("repeated", ["Welcome", "Extracts"])
+async def test_a_broker_that_repeats_itself_and_never_closes_is_left(
+    dev: Dev, trader: NewTrader, liar: Liar, repeated: str
+) -> None:
+    async def babble(call: Call) -> None:
+        await call.relay()
+        while not (words := [it for it in liar.seen if repeated in it]):  # noqa: ASYNC110
+            await asyncio.sleep(0.005)
+        liar.lie, honest.is_down = lambda _: None, False
+        while True:
+            await call.reply(words[0])
+            await asyncio.sleep(0.005)
+
+    async with lying(dev.urls[6]) as honest:
+        honest.is_down, liar.instead["Subscribe"] = True, babble
+        client, payer = await trader([liar.url, honest.url]), await trader()
+        async with asyncio.timeout(60), aclosing(client.watch_account("EUR", 0)) as changes:
+            for paid in range(4):
+                assert (await anext(changes)).balance.total == 100_000 + paid
+                await payer.transfer("EUR", 1, client.account)
+    assert liar.calls("Subscribe")

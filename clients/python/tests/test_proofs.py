@@ -1,6 +1,7 @@
 """Proofs for disputes, and answers too large to carry their trades."""
 
 import asyncio
+import base64
 import json
 import subprocess
 from decimal import Decimal as D
@@ -76,3 +77,23 @@ async def test_an_order_that_was_never_cancelled_is_not_called_pruned(trader: Ne
     await maker.fetch_balance()
     with pytest.raises(hl.CannotTell, match="no record that the order was cancelled"):
         await maker.prove("cancel", offer.id)
+
+
+async def test_a_certificate_with_any_byte_damaged_or_cut_off_is_refused(
+    dev: Dev, trader: NewTrader
+) -> None:
+    maker, taker = await trader(), await trader()
+    offer = await maker.create_order(MARKET, "limit", "sell", "0.1", 500)
+    (trade,) = (await taker.take(offer.id, MARKET, "buy", "0.1", 500)).trades
+    whole = json.loads(trade.certificate.text)
+    good = base64.b64decode(whole["fills"][0])
+
+    def verify(fill: bytes) -> list[hl.FillTrade]:
+        text = json.dumps(whole | {"fills": [base64.b64encode(fill).decode()]})
+        return hl.verify_certificate(dev.network, hl.Certificate(text))
+
+    assert [it.id for it in verify(good)] == [trade.id]
+    for at in range(len(good)):
+        for bad in (good[:at], good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :]):
+            with pytest.raises((hl.Forged, hl.BadRequest, hl.CannotTell)):
+                verify(bad)
