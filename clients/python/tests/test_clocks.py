@@ -114,7 +114,7 @@ CASES = [
     a_retry_with_no_outcome_finds_the_first_try_once_it_is_forgotten,
     *(
         partial(a_first_try_that_ran_is_the_answer_though_its_retry_came_too_late, it)
-        for it in (10, 11)
+        for it in (10, 20)
     ),
 ]
 

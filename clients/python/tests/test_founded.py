@@ -23,6 +23,7 @@ from conftest import BINARY, Dev, NewTrader, run, until
 from liar import (
     Call,
     Liar,
+    after,
     denying,
     lying,
     records,
@@ -469,6 +470,18 @@ async def test_nor_do_they_pass_a_makers_share_off_as_the_fill(
         share = next(it for it in fetched if it["token"] == token)
         liar.instead = second.instead = {"Records": denying("private"), "Among": give_the_share}
         assert len(proved(dev, await taker.fetch_fill(place))) == 2
+
+
+async def test_a_client_that_has_a_lease_reads_though_word_of_the_members_is_slow(
+    dev: Founded, trader: NewTrader, liar: Liar, tmp_path: Path
+) -> None:
+    key, genesis = (await trader())._key, shutil.copy(dev.genesis, tmp_path)
+    async with hl.Client(hl.Network.load(genesis), dev.urls, key) as first:
+        await first.fetch_balance()
+    assert json.loads((tmp_path / "genesis.roster.json").read_text())["confirmed_at"]
+    liar.instead["Handovers"] = after(3.5)
+    async with hl.Client(hl.Network.load(genesis), [liar.url], key) as restarted:
+        assert (await restarted.fetch_balance(["BTC"]))["BTC"].free == 2
 
 
 async def test_a_viewing_key_reads_and_cannot_trade(dev: Founded, trader: NewTrader) -> None:
