@@ -19,7 +19,7 @@ from typing import Any
 
 import ccxt
 import pytest
-from conftest import BINARY, Dev, NewTrader, run, until
+from conftest import BINARY, Dev, NewTrader, Shown, known, run, until
 from liar import (
     Call,
     Liar,
@@ -450,16 +450,19 @@ async def test_two_liars_keep_no_whole_fill_from_its_taker(
         assert len(proved(dev, await taker.fetch_fill(bought.trades[1].place))) == 2
 
 
-@pytest.mark.parametrize("liars", [1, 2])
-async def test_nor_do_they_pass_a_makers_share_off_as_the_fill(
-    dev: Founded, trader: NewTrader, liar: Liar, liars: int
-) -> None:
+async def trades_beside_liars(dev: Founded, trader: NewTrader, count: int, delay: float) -> int:
+    """How many of its two trades a taker is shown, when liars offer a maker's share as the fill."""
+
     async def give_the_share(call: Call) -> None:
         await call.reply({"Fetched": share | {"token": call.body["token"]}})
 
-    async with lying(dev.urls[5]) as second:
+    async with (
+        lying(dev.urls[5]) as liar,
+        lying(dev.urls[5]) as second,
+        lying(dev.urls[9]) as honest,
+    ):
         other, small = await trader(), await trader([liar.url])
-        taker = await trader([*[liar.url, second.url][:liars], dev.urls[9]])
+        taker = await trader([*[liar.url, second.url][:count], honest.url])
         for maker in (other, small):
             await maker.create_order(MARKET, "limit", "sell", 1, 1000)
         bought = await taker.create_order(MARKET, "limit", "buy", 2, 1000, time_in_force="IOC")
@@ -469,7 +472,29 @@ async def test_nor_do_they_pass_a_makers_share_off_as_the_fill(
         fetched = (it["Fetched"] for it in reversed(liar.seen) if "Fetched" in it)
         share = next(it for it in fetched if it["token"] == token)
         liar.instead = second.instead = {"Records": denying("private"), "Among": give_the_share}
-        assert len(proved(dev, await taker.fetch_fill(place))) == 2
+
+        async def slowly(call: Call) -> None:
+            is_lied_to = liar.calls("Among")[asked:] or second.calls("Among")
+            await after(0 if is_lied_to else delay)(call)
+
+        asked = len(liar.calls("Among"))
+        honest.instead = dict.fromkeys(("Records", "Among"), slowly)
+        return len(proved(dev, await taker.fetch_fill(place)))
+
+
+async def test_a_liar_passes_no_makers_share_off_as_the_fill(
+    dev: Founded, trader: NewTrader
+) -> None:
+    assert await trades_beside_liars(dev, trader, 1, delay=1) == 2
+
+
+@known("two denials are believed, and then any share is taken")
+async def test_known_issue_two_liars_pass_no_share_off_while_the_honest_broker_is_slow(
+    dev: Founded, trader: NewTrader
+) -> None:
+    if (shown := await trades_beside_liars(dev, trader, 2, delay=7)) == 1:
+        raise Shown
+    assert shown == 2
 
 
 async def test_a_client_that_has_a_lease_reads_though_word_of_the_members_is_slow(
