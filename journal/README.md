@@ -452,6 +452,7 @@ Below, *superseded* means that a later entry replaced the design, and *not kept*
 - 93 [CCXT over the verifying client](93-ccxt-over-the-verifying-client.md)
 - 177 [CCXT's settings at each call](177-settings-at-each-call.md)
 - 541 [What Freqtrade takes for granted](541-what-freqtrade-takes-for-granted.md)
+- 2080 [The deleted Python tests, read again](2080-the-deleted-python-tests.md)
 
 ## HTTP, JavaScript and the trading page
 

@@ -28,6 +28,7 @@ Nothing that matters has been fixed.
 - [A restored snapshot can sign a round twice](kb6-snapshot-signs-twice.md)
 - [A market's keeper sees who owns each bid](keeper-sees-who-owns-each-bid.md)
 - [After one handover, each old header needs a voucher](lease-old-history-needs-a-voucher-each.md)
+- [Two liars pass a maker's share off as the taker's fill](liars-pass-a-share-off-as-the-fill.md)
 - [The busiest group's members stopped early under load](members-stopped-early-under-load.md)
 - [A new client waits for groups that its action does not need](new-client-waits-for-half-of-the-groups.md)
 - [A group can change its members only 256 times](no-handover-after-the-256th.md)
@@ -239,6 +240,7 @@ A file may still note a small limit of its fix.
 - [The checker took an action that waited for one admitted late](checker-calls-a-wait-a-late-admission.md)
 - [The checker saw a match pass a better offer](checker-flags-a-passed-offer.md)
 - [The outside checker gave a fence 1 s, where J7 gives it 2](checker-gives-a-fence-one-second.md)
+- [The checker flags what D14 and D18 allow](checker-lags-expiry-and-saved-bids.md)
 - [The outside checker failed now and then, with no broken promise](checker-misses-its-start.md)
 - [Damage in the chronicle was not counted](chronicle-damage-is-not-counted.md)
 - [Each claim searched all ties, kept places and arriving replacements](claims-search-ties-places-and-replacements.md)
