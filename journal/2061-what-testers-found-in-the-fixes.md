@@ -16,6 +16,7 @@ The other two are among these.
 - **Over FIX, a reduction that waits in a cut is reported as another program's,** and is rejected if the fill then settles. `finds/clients11-fix-waiting-reduction-is-called-anothers` shows it. The gateway does not know the step that frees lots meanwhile for its own.
 - **A watch of orders can go on listing a fill as in doubt,** after a reduction has waited for it and it has aborted.
 - **`edit_order` by the id of a retry that arrived raises `OrderNotFound`,** where a cancel follows that id.
+- **The fixes of the last sale's fee and of resumed watches leave four gaps,** which are by reading and are in [their](bugs/last-sale-is-told-a-fee-it-never-paid.md) bugs' files. A proof of an ioc or fok edit of a sale can give its fee as unknown. A resumed watch of orders leaves out an unfilled fok's end if its receipt is no longer kept. A resumed watch of a balance tells of a doubt's end only with the next change. An order that is signed while a switch of over a day awaits its refusal can be refused too.
 
 ## Seen in the tests
 

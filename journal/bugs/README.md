@@ -506,6 +506,7 @@ A file may still note a small limit of its fix.
 - [A switch that is not renewed passes an earlier order](lapsed-switch-passes-earlier-order.md)
 - [One account's lapsing sessions kept everyone from the book](lapsing-sessions-hide-the-book.md)
 - [A market's last fill put its successor down](last-fill-puts-the-successor-down.md)
+- [The sale that empties an account was told a fee that it never paid](last-sale-is-told-a-fee-it-never-paid.md)
 - [Lowering a last sale's fee changed its repeat, and showed a sealed order's key](last-sales-fee-was-fitted-unasked.md)
 - [A late approval of an asset said that its symbol was taken](late-approval-says-symbol-is-taken.md)
 - [A cancel-all that was signed late ended its own program's next quote](late-cancel-all-cites-next-quote.md)
@@ -829,6 +830,7 @@ A file may still note a small limit of its fix.
 - [A reduction did not stop an order that was still taking](reduction-lets-order-trade-on.md)
 - [A reduction waits for an order that its own client never sent](reduction-waits-for-an-unsent-order.md)
 - [Refused edits kept their places](refused-edits-keep-their-places.md)
+- [A refused switch for a client's own orders is sent with every later order](refused-own-switch-stays-in-the-client.md)
 - [A revocation that was refused had ended an offer](refused-revocation-ends-an-offer.md)
 - [A transfer that was refused was called paid](refused-transfer-is-called-paid.md)
 - [New files could not be verified after a joining and handovers](renewed-file-cannot-be-told.md)
@@ -854,6 +856,8 @@ A file may still note a small limit of its fix.
 - [A member never saved a checkpoint that it passed after the others had restarted](restart-forgets-vote-on-a-checkpoint.md)
 - [A group stopped for good when a seal was ordered again across a restart](restart-withholds-parts-of-a-repeated-seal.md)
 - [A resting spare shuns its nearest mate](resting-spare-shuns-its-nearest-mate.md)
+- [A resumed watch of a balance hides a fill in doubt](resumed-balance-hides-a-fill-in-doubt.md)
+- [A resumed watch of orders skips a fill, and never ends a fok](resumed-watch-of-orders-skips-updates.md)
 - [A liar and a retired key certify a wrong guess](retired-key-completes-a-wrong-guess.md)
 - [After a relisting, the ledger called a repeat another action](retry-after-relisting-is-another-action.md)
 - [An edit's retry said both "may have run" and "try again"](retry-both-may-have-run-and-is-safe.md)
