@@ -234,3 +234,12 @@ The list's leads were not followed up here.
 | P17 | An edit destroys its order | Fixed | "an edit that would only destroy the order is refused" |
 | P18 | A cancel-all names no asset | Fixed | "while one group is down the statement has the others" |
 | Smaller | Six groups of faults | Partly | "Review refuses a payment that could not be made", "a key that stays unlocked is not shown as locked". The rest has no test, and was not checked here. |
+
+## Since these tables
+
+They are of `316ab675`, and their totals leave these out:
+
+- **K8, and K53's free hold,** have arguments that no fix exists. An edit that is kept from taking has [a failed attempt](bugs/edit-is-kept-from-taking.md).
+- **K54's three numbers** are fixed.
+- **K75:** of the 93 deleted tests, [57 were covered, 9 are gone, 20 were ported and 7 were not reached](2080-the-deleted-python-tests.md).
+- **Five scripts ran [on quiet cores](1871-format-8-on-forty-machines-again.md#scripts-on-quiet-cores).** Two pass, and three fail.
